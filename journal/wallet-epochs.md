@@ -29,7 +29,12 @@ The first version downloaded up to 16 links and then verified them, which let on
 At a uniform time within three quarters of the notice, counted at the network's highest block rate. With 30 wallets and a notice of 96 heights, no 8 heights
 see half of the dials (`TestNodesJoinTheNextEpochThroughoutItsNotice`). It joins as on a network without blocks, with full spans. Short first circuits, as in a normal join,
 would all end at the same height and make every wallet renew all 8 classes together. Full spans let an entry and an exit that collude match the first
-circuits by their timing, for up to 32 heights, as after a failover. `linkability-roster-change` finds no advantage for one relay in either epoch.
+circuits by their timing, for up to 32 heights, as after a failover. `linkability-roster-change` tests one relay in each epoch.
+
+**The first block of an epoch took 250 to 330 ms to leave the entries, against 33 to 71 ms for the block before** (12 storage nodes, 18 relays, 400 wallets, 64 KiB, three transitions).
+The hops showed the cause: a new epoch's relays had head 0, so middles took every circuit for a distant renewal and held it until the first header. All wallets' circuits then reached the exits inside
+that block, which at the reference load is 400,000 key agreements. Relays now count from the epoch's first height. The p99 of the three first blocks became 66, 50 and 60 ms, against 157, 90 and 59 ms for
+the blocks before them. Holding them would have mixed all first circuits in one batch, but it made the transition's worst block depend on the number of wallets.
 
 ## The trust period
 

@@ -102,6 +102,10 @@ func TestNodesJoinTheNextEpochThroughoutItsNotice(t *testing.T) {
 		if previousCount != nodeCount*connectionCount {
 			t.Errorf("%d connections 8 heights before the epoch, expected %d", previousCount, nodeCount*connectionCount)
 		}
+		next := n.clusters[2]
+		if count := next.SumMetric("dasnet_relay_exit_circuits", next.Relays...); count < 8*nodeCount {
+			t.Errorf("exits have %d circuits before the epoch's first block, expected all %d", count, 8*nodeCount)
+		}
 	})
 }
 
@@ -375,6 +379,9 @@ func TestTrustEndsAfterAnAbsenceAndACurrentFileRenewsIt(t *testing.T) {
 		config.NetworkCheckedAt = clock.now().Add(-day)
 		if verdict := n.startFollowingNode(config).GetVerdict(2); verdict.Status != light.StatusAvailable {
 			t.Errorf("verdict with a current file = %+v, expected available", verdict)
+		}
+		if _, err := light.Start(light.Config{Network: n.Chain.Root(), TrustPeriod: time.Second}); err == nil {
+			t.Error("Start accepted a trust period of 1s")
 		}
 		stale := n.startFollowingNode(light.Config{NetworkCheckedAt: time.Now().Add(-181 * day)})
 		if status := stale.GetStatus(); !strings.HasPrefix(status.Error, "update required") {

@@ -73,7 +73,7 @@ type Config struct {
 	Network *Network
 	// TrustPeriod is how long a node may be offline before it needs a current network file, because members that have
 	// retired meanwhile still have their keys. It does not apply to a network without administrators, whose members
-	// never change. The default is DefaultTrustPeriod.
+	// never change. The default is DefaultTrustPeriod, and the minimum is one hour.
 	TrustPeriod time.Duration
 	// NetworkCheckedAt is when Network was last known to be current, such as the time of the wallet's release. A later value
 	// renews the trust of a node that has been offline. By default the file counts as current when the Store first sees it.
@@ -149,8 +149,8 @@ func Start(config Config) (*Node, error) {
 	if config.Retention < 0 {
 		return nil, fmt.Errorf("retention %v is negative", config.Retention)
 	}
-	if config.TrustPeriod < 0 {
-		return nil, fmt.Errorf("trust period %v is negative", config.TrustPeriod)
+	if config.TrustPeriod != 0 && config.TrustPeriod < time.Hour { // Even a connected node confirms its epoch only in its steps.
+		return nil, fmt.Errorf("trust period %v is below the minimum of 1h", config.TrustPeriod)
 	}
 	if err := checkMonthlyBudget(config.MonthlyBudget); err != nil {
 		return nil, err

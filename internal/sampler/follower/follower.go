@@ -127,6 +127,9 @@ func (f *Follower) HandleUpdateRequired(relay Relay) {
 func (f *Follower) Advance(now time.Time) Output {
 	f.now, f.output.TickDelay = now, step.SuspensionGap/3
 	if f.isTrustExpired() {
+		if !f.isSuspended {
+			f.config.Logger.Error("the node has stopped sampling", "error", f.newTrustError())
+		}
 		f.suspendSamplers()
 		return f.takeOutput()
 	}

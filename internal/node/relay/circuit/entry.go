@@ -123,7 +123,7 @@ func (e *entry) QueueFrames(s *rounds.Step) {
 		e.middles.queueCloses(middleIndex)
 	}
 	if !s.IsTick {
-		e.middles.queueRequests(e.GetHead() + maxUnscheduledLead)
+		e.middles.queueRequests(e.GetTip() + maxUnscheduledLead)
 		return
 	}
 	e.middles.handleTick(func(c *entryCircuit) { e.endCircuit(c, lightproto.CircuitLost) })

@@ -59,7 +59,7 @@ func (s *subscriber) OpenCircuit(open *lightproto.Open) error {
 		e.Runtime.CountDrop("middle_unreachable")
 		e.reportEnd(s, open.CircuitID, lightproto.CircuitLost)
 	default:
-		isUnscheduled := open.Heights.First <= head+maxUnscheduledLead
+		isUnscheduled := open.Heights.First <= e.GetTip()+maxUnscheduledLead
 		c := &entryCircuit{
 			lifetime: lifetime{heights: open.Heights}, nextIndex: open.MiddleIndex, layer: open.Layer[:],
 			owner: entryState{subscriber: s, clientID: open.CircuitID, isUnconfirmed: isUnscheduled},

@@ -134,7 +134,7 @@ func (h *hop[Owner]) addClose(c *circuit[Owner]) {
 // queueRequests sends the requests that start at most at maxFirstHeight.
 // Old heights get batches of their own, which an exit may refuse.
 func (h *hop[Owner]) queueRequests(maxFirstHeight uint64) {
-	head := h.GetHead()
+	head, tip := h.GetHead(), h.GetTip()
 	for nextIndex := range h.links {
 		var recent, old []*circuit[Owner]
 		link := &h.links[nextIndex]
@@ -150,14 +150,14 @@ func (h *hop[Owner]) queueRequests(maxFirstHeight uint64) {
 			}
 			return true
 		})
-		h.queueBatches(nextIndex, recent, head)
-		h.queueBatches(nextIndex, old, head)
+		h.queueBatches(nextIndex, recent, tip)
+		h.queueBatches(nextIndex, old, tip)
 	}
 }
 
 // queueBatches assigns circuit IDs after shuffling, so that neither order nor ID identifies a circuit's origin.
 // A batch of renewals causes no write if its middle would hold it for another block anyway.
-func (h *hop[Owner]) queueBatches(nextIndex int, due []*circuit[Owner], head uint64) {
+func (h *hop[Owner]) queueBatches(nextIndex int, due []*circuit[Owner], tip uint64) {
 	link := &h.links[nextIndex]
 	peers.Shuffle(due)
 	for batch := range slices.Chunk(due, relayproto.MaxBatchLength) {
@@ -167,7 +167,7 @@ func (h *hop[Owner]) queueBatches(nextIndex int, due []*circuit[Owner], head uin
 			link.lastID++
 			requests[index] = relayproto.Request{CircuitID: link.lastID, Heights: c.heights, Layer: c.layer}
 			c.id, c.batchID, c.layer = link.lastID, batchID, nil
-			if c.heights.First <= head+mixHeightCount+1 {
+			if c.heights.First <= tip+mixHeightCount+1 {
 				urgency = rounds.WithNextStep
 			}
 		}

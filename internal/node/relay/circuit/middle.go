@@ -134,7 +134,7 @@ func (m *middle) QueueFrames(s *rounds.Step) {
 	maxFirstHeight := max(m.headerHeight, head)
 	if s.IsTick {
 		m.exits.handleTick(m.removeCircuit)
-		maxFirstHeight = head + mixHeightCount
+		maxFirstHeight = m.GetTip() + mixHeightCount
 	}
 	m.exits.queueRequests(maxFirstHeight)
 	m.queueCloses(s, head)

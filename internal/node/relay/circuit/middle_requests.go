@@ -34,7 +34,7 @@ func (m *middle) acceptRequests(entryIndex int, requests []relayproto.Request, i
 		urgency := rounds.WithNextStep
 		if state == lightproto.CircuitEstablished {
 			m.addCircuit(entryIndex, request, head)
-			urgency = getConfirmationUrgency(request.Heights, head)
+			urgency = getConfirmationUrgency(request.Heights, m.GetTip())
 		} else {
 			m.Runtime.CountDrop(dropReason)
 		}

@@ -38,6 +38,9 @@ func (l *Links) CountRelays() int { return len(l.Runtime.Network.Relays) }
 // GetHead returns the highest height with a joint certificate, which is the head of light nodes too.
 func (l *Links) GetHead() uint64 { return l.Ledger.JointHead() }
 
+// GetTip returns the height that precedes the next block. That is the head, except before an epoch's first block.
+func (l *Links) GetTip() uint64 { return max(l.GetHead()+1, l.Runtime.Network.FirstHeight) - 1 }
+
 // IsConnected is false for this relay itself.
 func (l *Links) IsConnected(relayIndex int) bool {
 	return relayIndex != l.Runtime.Self.Index && l.Runtime.Mesh.IsConnected(rounds.GetRelayID(relayIndex))
