@@ -32,6 +32,17 @@ Counted in simulated time on one storage node and one relay, in packets sent per
 The storage node's share is mostly the comparison of tips, which does not grow with the roster. The relay's is one liveness frame per peer every 4 s. A slower comparison in closed epochs would
 save about 2 packets per second and was not built. Before the first link and after the release, no message is added but one request per peer at a start.
 
+With 60 storage nodes, 24 relays, round trips of 120 ms and a third of each role down, the link took 1.6 s of simulated time.
+
+Two devnets had 12 storage nodes, 16 relays, 1,500 light nodes and 8 MiB every 4 s, and replaced a quarter of the servers. Other processes used 70 to 93% of the 32 cores, so the p99 per block is only indicative:
+
+| Lead | Before the link | After the link | First block of the new epoch |
+|---|---|---|---|
+| 36 heights | 236 to 542 ms | 317 to 811 ms for 26 blocks, until the machine's load rose | 1,854 ms, among neighbors of 1,239 to 1,915 ms |
+| 12 heights | 610 to 1,724 ms | 8,693 ms, and above 2 s for five more blocks | 1,648 ms |
+
+With a lead of 12, all light nodes join the next epoch within 6 s, on a machine without idle time. That is the probable cause of the peak, but it was not isolated. The reference load was not measured.
+
 ## Closing an epoch
 
 A first height alone does not stop a leaked producer key. If the new producer starts early, the heights that it skipped stay open to the old key for a whole retention period.
