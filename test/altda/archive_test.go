@@ -2,6 +2,8 @@ package altda_test
 
 import (
 	"crypto/rand"
+	"encoding/binary"
+	"fmt"
 	"io/fs"
 	"net/http"
 	"os"
@@ -73,7 +75,8 @@ func TestFreshDerivationFromArchiveAfterRetention(t *testing.T) {
 			if output := runCommand("archive", "verify"); !strings.HasPrefix(output, "heights 1 to 3: 3 objects") {
 				t.Errorf("output of the verification is %q, expected 3 objects", output)
 			}
-			if block := runCommand("get", "--height", "3", "--output", "-"); block != string(encodeFrame(t, expected[2])) {
+			offset := fmt.Sprint(binary.BigEndian.Uint32(inbox[len(inbox)-1][rangeOffset:]))
+			if block := runCommand("get", "--height", "3", "--offset", offset, "--output", "-"); block != string(encodeFrame(t, expected[2])) {
 				t.Errorf("get returned %.100q, expected the third frame", block)
 			}
 		})
