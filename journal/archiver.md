@@ -70,3 +70,8 @@ rejected, because a forged entry could then hide the real block of its height. L
 - A loss is tracked per height. If a restore replaced a block and the new one is pruned before any sweep, the old object hides that.
 - Heights that were pruned unseen count as lost even if they were unused.
 - Only MinIO and mocks were tested. The error codes of other providers are from memory of their documents.
+
+## A sweep that starved a write
+
+With a store that admits three requests per block, 3 of 120 simulated runs lost one block. The request log showed about 900 refused size checks against 400 refused writes,
+and one write that lost the race for a token eleven times in a row. Halving the longest backoff left 2 losses in 200 runs. Pausing the sweep while a write is being refused left none in 400.

@@ -73,9 +73,7 @@ func (a *Archiver) copyBlock(ctx context.Context, running *job, entry retrieval.
 		return fmt.Errorf("%w: %w", errNetwork, err)
 	}
 	start := time.Now()
-	if err := a.runOperation(ctx, fmt.Sprint("write height ", running.id.Height), archive.RetryTimeout, func(ctx context.Context) error {
-		return a.Archive.WriteBlock(ctx, object)
-	}); err != nil {
+	if err := a.writeObject(ctx, running.id.Height, object); err != nil {
 		return err
 	}
 	a.metrics.writtenBytes.Add(float64(entry.Header.Commitment.BlockLength))
@@ -89,6 +87,20 @@ func (a *Archiver) copyBlock(ctx context.Context, running *job, entry retrieval.
 	}
 	return a.runOperation(ctx, fmt.Sprint("read back height ", running.id.Height), archive.RetryTimeout, func(ctx context.Context) error {
 		return describeReadBackError(a.Archive.ReadBack(ctx, object))
+	})
+}
+
+// writeObject pauses the sweep from a refusal until the write ends, because both draw on the store's rate limit.
+func (a *Archiver) writeObject(ctx context.Context, height uint64, object archive.Object) error {
+	refusedCount := 0
+	defer func() { a.window.addRefusedWrites(-refusedCount) }()
+	return a.runOperation(ctx, fmt.Sprint("write height ", height), archive.RetryTimeout, func(ctx context.Context) error {
+		err := a.Archive.WriteBlock(ctx, object)
+		if errors.Is(err, archive.ErrUnavailable) && refusedCount == 0 {
+			refusedCount = 1
+			a.window.addRefusedWrites(refusedCount)
+		}
+		return err
 	})
 }
 

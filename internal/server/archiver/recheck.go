@@ -31,7 +31,7 @@ func (a *Archiver) runSweeps(ctx context.Context) {
 		var checks errgroup.Group
 		checks.SetLimit(sweepConcurrency)
 		for entry := range a.iterateRetained(ctx, endHeight) {
-			if a.hasBacklog() {
+			if waitWhile(ctx, a.window.hasRefusedWrite); a.hasBacklog() {
 				timing.Sleep(ctx, retryInterval/sweepConcurrency)
 			}
 			checks.Go(func() error {

@@ -27,6 +27,8 @@ type window struct {
 	mutex        sync.Mutex
 	jobLimit     int
 	waitingCount int
+	// refusedCount counts the jobs whose write the store has refused, and that will repeat it.
+	refusedCount int
 	// unwrittenSince holds the arrival of each job that has not finished its write.
 	unwrittenSince map[*job]time.Time
 }
@@ -78,4 +80,17 @@ func (w *window) hasBacklog(maxAge time.Duration) bool {
 		}
 	}
 	return w.waitingCount > 0
+}
+
+// addRefusedWrites changes refusedCount by delta.
+func (w *window) addRefusedWrites(delta int) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.refusedCount += delta
+}
+
+func (w *window) hasRefusedWrite() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.refusedCount > 0
 }
