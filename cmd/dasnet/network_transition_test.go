@@ -177,3 +177,19 @@ func TestMistakesInTransitionsNameTheirCause(t *testing.T) {
 		t.Error("a refused command wrote its output")
 	}
 }
+
+func TestTransitionGivesVoteToRelayOfFileVersion3(t *testing.T) {
+	released := generateVersion3MemberFiles(t)
+	expectOperatorOutput(t, "keygen --role administrator -o alice", "alice.pub")
+	requireNoOperatorError(t, os.Rename("keys/relay-0.pub", "late.pub"))
+	expectOperatorOutput(t, "network upgrade --allow-missing -o upgraded.toml network.toml keys alice.pub", "non-voting")
+	expectOperatorOutput(t, "network propose upgraded.toml --offline --add late.pub", "the votes of relay-0")
+	chain, proposal, err := loadProposal("upgraded.toml", "proposal.toml")
+	requireNoOperatorError(t, err)
+	change, err := checkProposal(chain, proposal)
+	requireNoOperatorError(t, err)
+	if relay := change.Network.Relays[0]; relay.NonVoting || !relay.IdentityKey.Equal(released.Relays[0].IdentityKey) {
+		t.Errorf("the next epoch has the relay %+v", relay)
+	}
+	expectOperatorOutput(t, "network propose upgraded.toml --offline -o unchanged.toml --retention 1d", "retention from")
+}
