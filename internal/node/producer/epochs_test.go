@@ -290,3 +290,26 @@ func TestRetiredEpochWithoutAQuorumDelaysALaterOneBriefly(t *testing.T) {
 		})
 	}
 }
+
+func TestActiveProducerStaysActiveInTheNextEpoch(t *testing.T) {
+	runEpochTest(t, func(t *testing.T, f *epochFixture) {
+		second := f.Change(epochtest.Edit{Add: []roster.Role{roster.RoleProducer}, LeadHeights: testLeadHeights})
+		first, added := second.Producers[0], second.Producers[1]
+		time.Sleep(30 * time.Second)
+		f.requireHeight(first, "second", second.FirstHeight)
+		f.Stop(first)
+		f.waitUntilActive(added)
+		f.requireOldReceipts(added)
+		f.Start(first)
+		time.Sleep(10 * time.Second)
+
+		third := f.changeRoles(roster.RoleRelay)
+		for height := second.FirstHeight + 1; height <= third.FirstHeight+1; height++ {
+			time.Sleep(2 * time.Second)
+			f.requireHeight(added, fmt.Sprint(height), height)
+		}
+		if reply := f.Get(first, "/activez").Body.String(); !strings.Contains(reply, `"state":"standby","epoch":3`) {
+			t.Errorf("the producer with the lower index reports %s, expected a standby of epoch 3", reply)
+		}
+	})
+}

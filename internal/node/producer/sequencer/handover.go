@@ -24,6 +24,8 @@ const (
 	headPollInterval = 200 * time.Millisecond
 	// settleDelay lets the votes that were cast before a seal become a certificate.
 	settleDelay = 2 * time.Second
+	// yieldTimeout is how long the active producer of the previous epoch may take to win the first term of this one.
+	yieldTimeout = 4 * time.Second
 	// sealTimeout is how long the outgoing epoch without a start quorum delays this one.
 	sealTimeout        = time.Minute
 	sealAttemptTimeout = 10 * time.Second
@@ -67,6 +69,18 @@ func (s *epochSequencer) runHandover(ctx context.Context) error {
 // hasStarted reports whether this or a later epoch has certified a block.
 func (s *epochSequencer) hasStarted() bool {
 	return s.host.Chain.GetProgress().StartedEpoch >= s.runtime.Network.Epoch
+}
+
+// yieldsToIncumbent reports whether another producer of this epoch may be active in an earlier one, and so should stay active.
+func (s *epochSequencer) yieldsToIncumbent() bool {
+	if s.hasStarted() || s.getTenure() != nil {
+		return false
+	}
+	started, _ := s.getEpochFetcher(s.host.Chain.GetProgress().StartedEpoch)
+	return slices.ContainsFunc(started.Producers, func(producer roster.Member) bool {
+		id, isListed := s.runtime.Network.FindNode(producer.IdentityKey)
+		return isListed && id != s.runtime.Self
+	})
 }
 
 // waitForPredecessor returns true once the started epoch has certified its last height or has stalled, while this process holds the term.

@@ -107,7 +107,7 @@ func (s *epochSequencer) setReadiness(cause error) {
 // waitForTerm needs a start quorum each time, because the producer cannot tell whether its disk is old. It returns nil if ctx ends first.
 func (s *epochSequencer) waitForTerm(ctx context.Context) *heldTerm {
 	logLimit := rate.Sometimes{Interval: 10 * time.Second}
-	var offerDeadline time.Time
+	var offerDeadline, yieldDeadline time.Time
 	for delay := time.Duration(0); timing.Sleep(ctx, delay); delay = electionInterval/2 + rand.N(electionInterval) {
 		vacancy, err := s.findVacancy(ctx)
 		if active, isActive := errors.AsType[*term.IncumbentError](err); isActive {
@@ -123,6 +123,11 @@ func (s *epochSequencer) waitForTerm(ctx context.Context) *heldTerm {
 			if offerDeadline = cmp.Or(offerDeadline, time.Now().Add(offerTimeout+time.Duration(s.runtime.Self.Index)*offerTimeoutStep)); time.Now().Before(offerDeadline) {
 				s.setReadiness(errAwaitingOffers)
 				timing.Sleep(ctx, min(heightPollInterval, time.Until(offerDeadline)))
+				continue
+			}
+		}
+		if err == nil && s.yieldsToIncumbent() {
+			if yieldDeadline = cmp.Or(yieldDeadline, time.Now().Add(yieldTimeout)); time.Now().Before(yieldDeadline) {
 				continue
 			}
 		}
