@@ -320,3 +320,18 @@ func TestRangeProofComesFromServersAndFromTheArchive(t *testing.T) {
 		requireReplies(newBlobGateway(t, f.Cluster, HandlerConfig{source: f.newSource(true)}))
 	})
 }
+
+func TestOnlyAHeightNearTheHeadIsAwaited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := retrievaltest.NewCluster(t, 6)
+		cluster.AddBlock(100, []byte("head"))
+		g := newBlobGateway(t, cluster, HandlerConfig{cacheBytes: DefaultCacheBytes})
+		for height, isAwaited := range map[int]bool{100 + maxAwaitedCount: true, 101 + maxAwaitedCount: false} {
+			start := time.Now()
+			reply := g.get(fmt.Sprintf("/v1/blocks/%d/blobs/a?wait=true", height))
+			if reply.Code != http.StatusNotFound || time.Since(start) >= heightWaitTimeout != isAwaited {
+				t.Errorf("height %d: reply is %d after %s, expected 404 and isAwaited %t", height, reply.Code, time.Since(start), isAwaited)
+			}
+		}
+	})
+}

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -73,15 +74,16 @@ type HandlerConfig struct {
 
 type handler struct {
 	HandlerConfig
-	countDrop               func(reason string)
-	legacyList              altda.LegacyList
-	validityHash            string // empty for a network file of version 3
-	invalidCount            prometheus.Counter
-	requests, decodingBytes *semaphore.Weighted
-	forwardedRequests       *semaphore.Weighted
-	proxyErrorLog           *log.Logger
-	bufferedBytes           *service.Budget
-	cache                   *blockCache
+	countDrop                  func(reason string)
+	legacyList                 altda.LegacyList
+	validityHash               string // empty for a network file of version 3
+	invalidCount               prometheus.Counter
+	requests, decodingBytes    *semaphore.Weighted
+	forwardedRequests, lookups *semaphore.Weighted
+	head                       atomic.Uint64 // the highest certified height that a lookup has found
+	proxyErrorLog              *log.Logger
+	bufferedBytes              *service.Budget
+	cache                      *blockCache
 }
 
 // NewHandler returns the handler of Route, BlobRoute, RangeRoute and LinkRoute, which the caller adds to server under these patterns.
@@ -137,6 +139,7 @@ func newHandler(config HandlerConfig, countDrop func(reason string)) (*handler, 
 			Name: "dasnet_gateway_invalid_commitments_total", Help: "Alt-DA reads answered with an empty payload.",
 		}),
 		requests:          semaphore.NewWeighted(maxRequestCount),
+		lookups:           semaphore.NewWeighted(maxRequestCount),
 		forwardedRequests: semaphore.NewWeighted(maxRequestCount),
 		proxyErrorLog:     service.NewHTTPErrorLog(config.Logger),
 		decodingBytes:     semaphore.NewWeighted(maxDecodingBytes),

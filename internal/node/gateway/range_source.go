@@ -20,6 +20,9 @@ import (
 // heightWaitTimeout bounds the wait for a future block. It exceeds the 30 s after which retrieval.ChainFetcher.Follow skips a height.
 const heightWaitTimeout = 40 * time.Second
 
+// maxAwaitedCount heights above the head can be waited for. Each has a subscription, and those of one gateway interrupt each other at a server.
+const maxAwaitedCount = 16
+
 var errUnusedHeight = errors.New("the height has no certified block, although greater ones have had one for 30 s")
 
 // deriveCacheKey returns the key of a value other than a block in the blockCache.
@@ -28,7 +31,14 @@ func deriveCacheKey(fields ...any) header.Hash { return sha256.Sum256(fmt.Append
 // findSelectedEntry shares each lookup between concurrent requests.
 func (h *handler) findSelectedEntry(ctx context.Context, selector blockSelector) (retrieval.Entry, error) {
 	encoded, err := h.cache.getBlock(ctx, deriveCacheKey("entry", selector), func() ([]byte, error) {
+		if !h.lookups.TryAcquire(1) {
+			return nil, errTooManyReads
+		}
+		defer h.lookups.Release(1)
 		entry, err := h.lookUpEntry(ctx, selector)
+		if err == nil {
+			h.raiseHead(entry.Header.Height)
+		}
 		return append(entry.Header.Append(nil), entry.Certificate...), err
 	})
 	if err != nil {
@@ -47,7 +57,7 @@ func (h *handler) lookUpEntry(ctx context.Context, selector blockSelector) (entr
 	if selector.hash != (header.Hash{}) {
 		return h.source.findEntry(ctx, altda.BlockID{Height: selector.height, Hash: selector.hash})
 	}
-	if selector.isAwaited {
+	if selector.isAwaited && h.isNearHead(ctx, selector.height) {
 		entry, err = h.waitForEntry(ctx, selector.height)
 	} else {
 		entry, err = h.Fetcher.FindByHeight(ctx, selector.height)
@@ -64,6 +74,23 @@ func (h *handler) lookUpEntry(ctx context.Context, selector blockSelector) (entr
 		return entry, err
 	}
 	return entry, fmt.Errorf("the archive: %w; the servers: %s", archiveErr, err.Error())
+}
+
+func (h *handler) raiseHead(height uint64) {
+	for known := h.head.Load(); known < height && !h.head.CompareAndSwap(known, height); known = h.head.Load() {
+	}
+}
+
+// isNearHead reports whether a request may wait for height. It asks the servers for the head at most once per cacheLifetime.
+func (h *handler) isNearHead(ctx context.Context, height uint64) bool {
+	if height > h.head.Load()+maxAwaitedCount {
+		_, _ = h.cache.getBlock(ctx, deriveCacheKey("head"), func() ([]byte, error) {
+			latest, err := h.Fetcher.FindLatest(ctx)
+			h.raiseHead(max(latest.ReportedHead, latest.Certified.Header.Height))
+			return nil, err
+		})
+	}
+	return height <= h.head.Load()+maxAwaitedCount
 }
 
 // waitForEntry uses a subscription to two servers, whereas the denial of a future height takes a request to each of them.
