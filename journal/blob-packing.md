@@ -38,14 +38,15 @@ The price is that a client which waits for each small blob's receipt no longer g
 
 ## Fairness
 
-These were worked through on paper, against a tenant with a backlog of blobs near the maximum size:
+The first three were worked through on paper, against a tenant with a backlog of blobs near the maximum size:
 
 | Option | Failure |
 |---|---|
 | Round robin by blob | A tenant with 100 small blobs gets one into each block |
 | An equal share of each block per tenant | With 16 tenants, one with 2 MiB needs four blocks although the others need little |
 | Start-time fair queueing across blocks | A blob of 32 MiB never fits beside the small ones that always precede it |
-| **Max-min within a block, and a skipped tenant's first blob goes first in the next, on top of the full length** | None found. `TestTenantWithinItsShareWaitsAtMostOneBlock` covers backlogs of 1 B to 32 MiB |
+| Max-min within a block, and a skipped tenant's first blob goes first in the next | Built first. A run of the scenario with `--blocks 6` showed a blob that missed two blocks: its predecessor had used the priority, and it was too large for its share by itself |
+| **Max-min, and what a block leaves behind goes first in the next, on top of the full length, unless it exceeds a full block** | A tenant that keeps just under a full block queued can get up to twice the bytes of one with a longer backlog |
 
 A small blob costs its fraction of the index, so that many of them cannot take all entries. Memory is shared by a dynamic threshold: a tenant may hold as much as remains free.
 A fixed quarter would let four backlogs lock out the rest, and evicting slow uploads, as for raw blocks, is not needed when they hurt only their own tenant.

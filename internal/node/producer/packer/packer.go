@@ -66,10 +66,10 @@ type contentID struct {
 type pendingBlob struct {
 	entry blob.Entry
 	// upload is nil once done is closed.
-	upload      *Upload
-	queue       *queue
-	isQueued    bool
-	waiterCount int
+	upload              *Upload
+	queue               *queue
+	isQueued, isOverdue bool
+	waiterCount         int
 	// done is closed when block and entry.Offset, or err, are set.
 	done  chan struct{}
 	block *indexedBlock
@@ -189,7 +189,7 @@ func (p *Packer) takeBlobs(capacity int) []*pendingBlob {
 			p.finishLocked(oversized, nil, newTooLargeError(int64(oversized.entry.Length), blob.GetMaxLength(oversized.entry.Namespace, maxBlockLength)))
 		}
 	}
-	taken := p.queues.takeBlobs(capacity, time.Now())
+	taken := p.queues.takeBlobs(p.getLimits(), capacity, time.Now())
 	slices.SortStableFunc(taken, func(left, right *pendingBlob) int { return compareNamespaces(left.entry, right.entry) })
 	return taken
 }

@@ -29,6 +29,8 @@ type queue struct {
 	blobs  []*pendingBlob
 	// length is the sum of getSoleLength over blobs.
 	length int
+	// overdueLength is that sum over the blobs that a block has left behind, which are the first ones.
+	overdueLength int
 	// servedAt is when a block last took one of its blobs.
 	servedAt time.Time
 	// skippedCount is the number of blocks since then, or since the queue was empty.
@@ -38,6 +40,18 @@ type queue struct {
 // getSoleLength returns the length of a block that has only this blob.
 func getSoleLength(entry blob.Entry) int {
 	return blob.PreambleSize + blob.GetGroupSize(entry.Namespace) + blob.EntrySize + entry.Length
+}
+
+// getPriorityLength returns the length of the blobs that go first in the next block: all overdue ones
+// unless they are a backlog of more than a full block, and then one if the queue was skipped.
+func (q *queue) getPriorityLength(l limits) int {
+	switch {
+	case q.overdueLength <= l.fullLength:
+		return q.overdueLength
+	case q.skippedCount > 0:
+		return getSoleLength(q.blobs[0].entry)
+	}
+	return 0
 }
 
 // queueSet holds the queues that are not empty, by tenant.
@@ -60,23 +74,22 @@ func (s queueSet) removeBlob(pending *pendingBlob) {
 	} else {
 		q.blobs = slices.Delete(q.blobs, position, position+1)
 	}
-	q.length -= getSoleLength(pending.entry)
+	if q.length -= getSoleLength(pending.entry); pending.isOverdue {
+		q.overdueLength -= getSoleLength(pending.entry)
+	}
 	if pending.isQueued = false; len(q.blobs) == 0 {
 		delete(s, q.tenant)
 	}
 }
 
 // measureDemand returns the length that the next block needs, which is 0 without blobs. It has room for a
-// full block and for the first blob of each skipped queue, so that a large blob takes nothing from the others' shares.
+// full block and for the blobs with priority, so that those take nothing from the others' shares.
 func (s queueSet) measureDemand(l limits) (requiredLength int, isFull bool) {
-	queuedLength, queuedCount, skippedLength := 0, 0, 0
+	queuedLength, queuedCount, priorityLength := 0, 0, 0
 	for _, q := range s {
-		queuedLength, queuedCount = queuedLength+q.length, queuedCount+len(q.blobs)
-		if q.skippedCount > 0 {
-			skippedLength += getSoleLength(q.blobs[0].entry)
-		}
+		queuedLength, queuedCount, priorityLength = queuedLength+q.length, queuedCount+len(q.blobs), priorityLength+q.getPriorityLength(l)
 	}
-	return min(queuedLength, skippedLength+l.fullLength, l.maxLength), queuedLength >= l.fullLength || queuedCount >= blob.MaxCount
+	return min(queuedLength, priorityLength+l.fullLength, l.maxLength), queuedLength >= l.fullLength || queuedCount >= blob.MaxCount
 }
 
 // draft is a block that is being filled.
@@ -101,9 +114,9 @@ func (d *draft) tryAdd(pending *pendingBlob) bool {
 	return true
 }
 
-// takeBlobs removes the blobs of a block of at most capacity bytes. The queues that the previous block skipped
-// add one blob first. Then the block is shared max-min fairly: the queue whose share is the smallest with its next blob goes next.
-func (s queueSet) takeBlobs(capacity int, now time.Time) []*pendingBlob {
+// takeBlobs removes the blobs of a block of at most capacity bytes. The blobs with priority go first, those of
+// the longest skipped queue before others. Then the block is shared max-min fairly: the queue whose share is the smallest with its next blob goes next.
+func (s queueSet) takeBlobs(l limits, capacity int, now time.Time) []*pendingBlob {
 	block := draft{capacity: capacity, length: blob.PreambleSize, indexLength: blob.PreambleSize, namespaces: map[string]bool{}}
 	takeFirstBlob := func(q *queue) bool {
 		if !block.tryAdd(q.blobs[0]) {
@@ -117,10 +130,11 @@ func (s queueSet) takeBlobs(capacity int, now time.Time) []*pendingBlob {
 	getCost := func(q *queue) int { return max(q.blobs[0].entry.Length, capacity/blob.MaxCount) }
 	var candidates shareHeap
 	for rank, q := range slices.SortedFunc(maps.Values(s), func(left, right *queue) int {
-		return cmp.Or(cmp.Compare(right.skippedCount, left.skippedCount), left.servedAt.Compare(right.servedAt), cmp.Compare(left.tenant, right.tenant))
+		return cmp.Or(cmp.Compare(right.skippedCount, left.skippedCount), cmp.Compare(left.getPriorityLength(l), right.getPriorityLength(l)),
+			left.servedAt.Compare(right.servedAt), cmp.Compare(left.tenant, right.tenant))
 	}) {
-		if q.skippedCount++; q.skippedCount > 1 {
-			takeFirstBlob(q)
+		remainingLength := q.length - q.getPriorityLength(l)
+		for q.skippedCount++; q.length > remainingLength && takeFirstBlob(q); {
 		}
 		if len(q.blobs) > 0 {
 			heap.Push(&candidates, share{q, getCost(q), rank})
@@ -132,6 +146,12 @@ func (s queueSet) takeBlobs(capacity int, now time.Time) []*pendingBlob {
 			heap.Fix(&candidates, 0)
 		} else {
 			heap.Pop(&candidates)
+		}
+	}
+	for _, q := range s {
+		q.overdueLength = q.length
+		for _, pending := range q.blobs {
+			pending.isOverdue = true
 		}
 	}
 	return block.blobs

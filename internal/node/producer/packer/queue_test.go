@@ -24,7 +24,7 @@ func (s queueSet) addBlobs(tenant string, count, length int) {
 func (s queueSet) takeBlock(now time.Time) (taken []*pendingBlob) {
 	for len(taken) == 0 && len(s) > 0 {
 		requiredLength, _ := s.measureDemand(testLimits)
-		taken = s.takeBlobs(testLimits.getCapacity(requiredLength, requiredLength), now)
+		taken = s.takeBlobs(testLimits, testLimits.getCapacity(requiredLength, requiredLength), now)
 	}
 	return taken
 }
@@ -105,5 +105,21 @@ func TestKeyTableKeepsTheNewestBlocks(t *testing.T) {
 	_, hasOldKey := table.bindings[header.HashKey("10")]
 	if hasOldKey || len(table.bindings) != recentBlockCount+1 || table.bindings[header.HashKey("repeated")].block.Height != recentBlockCount+10 {
 		t.Errorf("the table has %d keys, and that of height 10: %t", len(table.bindings), hasOldKey)
+	}
+}
+
+// Whole blobs cannot fill a share exactly, so a tenant loses part of its share in each block.
+func TestBlobsThatExceedAShareTogetherWaitAtMostOneBlock(t *testing.T) {
+	for seed := range uint64(200) {
+		random, queues := rand.New(rand.NewPCG(seed, 1)), queueSet{}
+		queues.addBlobs("backlog", 400, 150_000)
+		queues.addBlobs("other", 1+random.IntN(3), 1+random.IntN(testLimits.fullLength/3-100))
+		for block := range 2 {
+			queues.addBlobs("steady", 20, 100_000)
+			queues.takeBlock(time.Unix(int64(block), 0))
+		}
+		if queues["other"] != nil {
+			t.Fatalf("seed %d: %d blobs of %d bytes wait after two blocks", seed, len(queues["other"].blobs), queues["other"].blobs[0].entry.Length)
+		}
 	}
 }
