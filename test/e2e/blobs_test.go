@@ -75,6 +75,23 @@ func TestCommandsSubmitFollowAndVerifyANamespace(t *testing.T) {
 	startDasnet(t, append(verifyArguments, writeTestFile(t, "forged", forged))...).requireExitCode(1)
 }
 
+func TestLightNodeWithASpentBudgetIsReadyAndSamplesOnRequest(t *testing.T) {
+	t.Parallel()
+	network := startDevnet(t, withSmallNetwork("--no-load", "--light", "1")...)
+	arguments := []string{"light", "--network", network.getNetworkPath(), "--data-dir", t.TempDir(), "--monthly-budget"}
+	if output := startDasnet(t, append(arguments, "1KB")...).requireExitCode(1); !strings.Contains(output, "monthly budget of 1000 bytes") {
+		t.Errorf("output is %q, expected a refusal of the budget", output)
+	}
+	lightURL := startHTTPNode(t, append(arguments, "1MiB")...) // One session of a few seconds per month.
+	height := network.submitBlob("baltra", "batch").Height
+	waitUntil(t, "the requested block is available", func() bool {
+		return strings.Contains(fetchResponseBody(t, http.MethodPost, fmt.Sprint(lightURL, "/v1/verdicts/", height), ""), `"status":"available"`)
+	})
+	if status := fetchResponseBody(t, http.MethodGet, lightURL+"/v1/status", ""); !strings.Contains(status, `"on_demand":false,"budget_spent":true`) {
+		t.Errorf("status is %s, expected a spent budget", status)
+	}
+}
+
 func TestProducerReloadsItsTenantsOnSIGHUP(t *testing.T) {
 	t.Parallel()
 	network := startDevnet(t, withSmallNetwork("--no-load", "--light", "1")...)

@@ -50,4 +50,13 @@ it("the example wallet finds its transaction in an available batch", { timeout: 
   });
   const forgerUrl = `http://${await listenOnLoopback(forger.unref())}`;
   assert.match(await checkBatch(range, "withdraw 7", forgerUrl), /^Not checked: the gateway's range proof is invalid/);
+
+  const budgetStatus = await page.evaluate(async (moduleUrl) => {
+    const network = await (await fetch("network.toml")).text();
+    const { LightNode } = await import(moduleUrl);
+    const node = await LightNode.start({ network, databaseName: "budget", monthlyBudget: 1 << 20 });
+    const { budgetSpent, onDemand } = await node.getStatus();
+    return { budgetSpent, onDemand };
+  }, "/dist/index.js");
+  assert.deepEqual(budgetStatus, { budgetSpent: true, onDemand: false });
 });

@@ -23,6 +23,7 @@ import (
 	"github.com/baltra/dasnet/internal/node/producer/packer"
 	"github.com/baltra/dasnet/internal/protocol/altda"
 	"github.com/baltra/dasnet/internal/protocol/blob"
+	"github.com/baltra/dasnet/internal/protocol/epoch/epochtest"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
 	"github.com/baltra/dasnet/internal/server/service/servicetest"
@@ -365,6 +366,52 @@ func TestBlobOfACorruptPendingBlockIsPackedAgainAfterARestart(t *testing.T) {
 		f.restartProducer(f.copyDisk())
 		endOutage()
 		f.requireNamespace("a", f.submitBlob("a", "blob", "key", http.StatusOK).Height, "blob")
+	})
+}
+
+func TestLostBlockWithAnUnknownIndexDelaysBlobsForTheRebuildDeadline(t *testing.T) {
+	runBlobTest(t, func(_ *testing.T, f *fixture) {
+		f.submitBlob("a", "lost", "1", http.StatusOK)
+		time.Sleep(time.Second)
+		disk := f.copyDisk()
+		f.RequireNoError(f.stop())
+		f.RequireNoError(os.RemoveAll(filepath.Join(disk, packer.IndexDirectoryName)))
+		f.eraseServers(f.listServers(0, 6)...)
+		f.restartProducer(disk)
+		f.waitUntilProducerIsReady()
+		start := time.Now()
+		time.Sleep(10 * time.Second)
+		if f.submitBlob("a", "new", "2", http.StatusOK); time.Since(start) < 28*time.Second || time.Since(start) > 33*time.Second {
+			f.t.Errorf("the first receipt followed the term by %s, expected about 30 s", time.Since(start))
+		}
+	})
+}
+
+func TestQueuedBlobAboveTheNextEpochsBlockSizeIsRefused(t *testing.T) {
+	runEpochTest(t, func(t *testing.T, f *epochFixture) {
+		member := f.Chain.Root().Producers[0]
+		next := f.Change(epochtest.Edit{LeadHeights: testLeadHeights, EditParameters: func(parameters *roster.Parameters) { parameters.MaxBlockSize = 1000 }})
+		for height := uint64(3); height < next.FirstHeight-1; height++ {
+			f.requireHeight(member, fmt.Sprint("blob", height), height)
+		}
+		// The second one is queued while the old limit applies, and the last block of the epoch has no room for both.
+		var statuses []int
+		var submissions sync.WaitGroup
+		var mutex sync.Mutex
+		for range 2 {
+			submissions.Go(func() {
+				recorder := httptest.NewRecorder()
+				f.GetProcess(member).Host.HTTPServer().ServeHTTP(recorder, newBlobRequest("a", strings.Repeat("x", f.Chain.Root().MaxBlockSize/2), ""))
+				mutex.Lock()
+				defer mutex.Unlock()
+				statuses = append(statuses, recorder.Code)
+			})
+		}
+		submissions.Wait()
+		if slices.Sort(statuses); !slices.Equal(statuses, []int{http.StatusOK, http.StatusRequestEntityTooLarge}) {
+			t.Errorf("statuses are %v, expected 200 and 413", statuses)
+		}
+		f.requireHeight(member, "blob-last", next.FirstHeight)
 	})
 }
 
