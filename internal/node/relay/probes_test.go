@@ -27,6 +27,23 @@ func TestSilentRelaysAreFoundWithoutACertificate(t *testing.T) {
 	})
 }
 
+func TestRelayThatReturnsDuringABlockIsNotExcludedForItsPush(t *testing.T) {
+	const returningIndex = 5
+	runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
+		client := connectRawClient(t, c, 0)
+		time.Sleep(2 * blockInterval)
+		c.Hub.SetConditions(transporttest.Conditions{Paused: c.Relays[returningIndex:]})
+		c.CertifyBlock(1)
+		time.Sleep(2 * blockInterval)
+		dropPushes(links, returningIndex)
+		c.Hub.SetConditions(transporttest.Conditions{})
+		time.Sleep(time.Second)
+		c.CertifyBlock(2)
+		time.Sleep(blockInterval)
+		requireDownRelays(t, client)
+	})
+}
+
 func TestOverAThirdOfTheRelaysShortenAProbeButFindNoRelayDownAlone(t *testing.T) {
 	const silentIndex = 5
 	for name, test := range map[string]struct {

@@ -73,7 +73,7 @@ type peerState struct {
 	// weight rises only by weightIncrement, whatever the peer asks for.
 	weight float64
 
-	// firstHeardAt and heardAt are the times of the first and the last frame on the link.
+	// firstHeardAt and heardAt are the times of the first frame since the peer was down, and of the last.
 	firstHeardAt, heardAt rounds.Time
 	probe                 probe
 	isSilent              bool
@@ -226,6 +226,9 @@ func (m *Monitor) handleHeartbeat(relayIndex int, heartbeat relayproto.Heartbeat
 	wasDown := state.incarnation == 0 || state.isSilent
 	if heartbeat.Weight < uint8(state.weight) {
 		m.links.Rounds.WakeUp()
+	}
+	if state.isSilent {
+		state.firstHeardAt = 0 // It has missed blocks, like a peer with a new link.
 	}
 	// A link keeps its first incarnation, so that a relay cannot cause new hints with each heartbeat.
 	if state.incarnation == 0 {
