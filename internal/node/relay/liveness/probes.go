@@ -3,7 +3,6 @@ package liveness
 import (
 	"time"
 
-	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/node/relay/rounds"
 )
 
@@ -66,7 +65,7 @@ func (m *Monitor) startProbe(relayIndex int) {
 	}
 }
 
-// startProbes reports whether a peer has yet to be heard after the block's period.
+// startProbes reporters whether a peer has yet to be heard after the block's period.
 func (m *Monitor) startProbes() (isWatching bool) {
 	period, silence := &m.period, m.StretchTimeout(blockSilence, idleSilence)
 	if period.remaining != 0 {
@@ -93,12 +92,12 @@ func (m *Monitor) startProbes() (isWatching bool) {
 // expireProbes expires none while half of the relays are overdue, because this relay is then the one that is cut off.
 // A peer that over a third of the relays find silent gets no timeout of its own, so the busiest relays learn of a failure with the others.
 func (m *Monitor) expireProbes() (isProbing bool) {
-	timelyCount, reports := 0, []wire.Bitmap(nil)
+	timelyCount, reporters := 0, []*peerState(nil)
 	for index := range m.relays {
 		state := &m.relays[index]
 		if state.incarnation != 0 && !state.isSilent && (state.probe.deadline == 0 || m.now < state.probe.overdueAt) {
-			if timelyCount++; len(state.silentRelays) > 0 {
-				reports = append(reports, state.silentRelays)
+			if timelyCount++; len(state.silentRelays) > 0 && !state.silentRelays.Has(m.links.Runtime.Self.Index) {
+				reporters = append(reporters, state)
 			}
 		}
 	}
@@ -114,7 +113,7 @@ func (m *Monitor) expireProbes() (isProbing bool) {
 			if isProbed {
 				state.probe.deadline = max(state.probe.deadline, m.now+probeTimeout/2)
 			}
-		case isProbed && m.now >= max(state.probe.deadline, state.probe.sentAt+minTimeout) || m.isReportedSilent(index, reports):
+		case isProbed && m.now >= max(state.probe.deadline, state.probe.sentAt+minTimeout) || m.isReportedSilent(index, reporters):
 			state.recordFault(m.now, 0)
 			state.probe, state.isSilent, state.pushes = probe{}, true, pushTiming{}
 		}
@@ -123,15 +122,16 @@ func (m *Monitor) expireProbes() (isProbing bool) {
 }
 
 // isReportedSilent also requires that this relay has expected the peer for as long as one with slack would have.
-func (m *Monitor) isReportedSilent(relayIndex int, reports []wire.Bitmap) bool {
+// After a partition, reports are outdated if they precede the peer's return or list this relay too.
+func (m *Monitor) isReportedSilent(relayIndex int, reporters []*peerState) bool {
 	state, count := &m.relays[relayIndex], 0
 	isExpected := state.probe.deadline != 0 || state.heardAt < m.period.endsAt
-	if len(reports) <= len(m.relays)/3 || state.incarnation == 0 || state.isSilent || !isExpected || relayIndex == m.links.Runtime.Self.Index ||
+	if len(reporters) <= len(m.relays)/3 || state.incarnation == 0 || state.isSilent || !isExpected || relayIndex == m.links.Runtime.Self.Index ||
 		m.now-max(state.heardAt, m.period.startsAt) < blockSilence {
 		return false
 	}
-	for _, report := range reports {
-		if report.Has(relayIndex) {
+	for _, reporter := range reporters {
+		if reporter.silentRelays.Has(relayIndex) && reporter.heardAt-state.heardAt >= blockSilence {
 			count++
 		}
 	}
