@@ -135,6 +135,11 @@ func (t *Table) AddReplies(b *Block, replies []Reply, handleResults func()) {
 		}
 	}
 	square.VerifySamples(geometry, checks)
+	t.applyChecks(b, replies, checks, handleResults)
+}
+
+// applyChecks has a stack frame of its own, so that a step fits in 16 KiB while it verifies samples.
+func (t *Table) applyChecks(b *Block, replies []Reply, checks []square.SampleCheck, handleResults func()) {
 	var samples [square.ShardCount][]byte
 	for index := range replies {
 		reply, validCount := &replies[index], 0
