@@ -206,6 +206,8 @@ type Statistics struct {
 	RelayWriteCount uint64
 	// RosterError wraps roster.ErrMismatch if more members have another network file than are connected.
 	RosterError error
+	// EndedStorageCount is the number of storage nodes whose address has answered the last dial with ErrEpochEnded.
+	EndedStorageCount int
 }
 
 // countMessage counts replies, errors, cancellations and credits as kind 0.
@@ -237,6 +239,9 @@ func (n *Node) GetStatistics() Statistics {
 			statistics.QueuedBytes += l.queues.getQueuedBytes()
 		} else if mismatch := p.mismatch.Load(); mismatch != nil {
 			mismatches = append(mismatches, *mismatch)
+			if p.id.Role == roster.RoleStorage && errors.Is(*mismatch, ErrEpochEnded) {
+				statistics.EndedStorageCount++
+			}
 		}
 	}
 	if len(mismatches) > statistics.MemberLinkCount {

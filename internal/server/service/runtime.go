@@ -121,6 +121,11 @@ func (r *Runtime) initialize(network *roster.Network) (err error) {
 // CheckRoster returns transport.Statistics.RosterError.
 func (r *Runtime) CheckRoster() error { return r.managedMesh.GetStatistics().RosterError }
 
+// IsReleasedByPeers reports whether over a third of the storage nodes no longer run the epoch. Fewer may be faulty, or have another key by now.
+func (r *Runtime) IsReleasedByPeers() bool {
+	return r.managedMesh.GetStatistics().EndedStorageCount > r.Network.StorageFaultCount()
+}
+
 // SetReady sets whether /readyz answers 200 while this Runtime is active. A new Runtime is not ready.
 func (r *Runtime) SetReady(ready bool) { r.health.ready.Store(ready) }
 

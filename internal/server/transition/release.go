@@ -8,7 +8,6 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/atomicfile"
 	"github.com/baltra/dasnet/internal/server/service"
-	"github.com/baltra/dasnet/internal/transport"
 )
 
 // maxEvidenceDuration is how long a closed epoch without blocks still serves the evidence against its last headers.
@@ -20,7 +19,7 @@ func (i *instance) isExpired() bool {
 	if !epoch.IsClosed() {
 		return false
 	}
-	havePeersFinished := errors.Is(i.runtime.CheckRoster(), transport.ErrEpochEnded) || epoch.IsClosedFor(service.GetMaxEpochRetention(i.runtime.Network))
+	havePeersFinished := i.runtime.IsReleasedByPeers() || epoch.IsClosedFor(service.GetMaxEpochRetention(i.runtime.Network))
 	if epoch.GetRetention == nil {
 		return havePeersFinished
 	}
