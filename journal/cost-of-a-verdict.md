@@ -28,9 +28,17 @@ were split by role and by time. The split by time found the largest cause. Packe
 | Greetings and certificate ages come from a cache | With churn, 218 ms per block in the ledger, of 8,056 | 109 ms | Every relay |
 | Middles and entries skip answered circuits | With churn, 392 ms per block | 197 ms | Every relay |
 | A repair computes its multipliers once | Median of 30.5 ms to verify 8 MiB from random rows | 29 ms | Every server |
+| A step fits its stack of 16 KiB again; starting with 32 KiB gained nothing | Stack growth: 113 ms of a swarm's 2,014 | 36 ms | Every wallet |
 | `dasnet light` computes its readiness on request, and not every 100 ms | 21 ms and 300 context switches per block, under `perf` | 4.9 ms and 70 | That command. The library had no such timer |
 
-The first two took the reduced run from 1.37 times the release's core-seconds to 1.06 times.
+The first two took the reduced run from 1.37 times the release's core-seconds to 1.06 times. **No target is met yet:**
+
+| | Target | With all changes, and the epochs and drains of the same day |
+|---|---|---|
+| The reduced run, against 22014cf | 0.6 x | 1.09 x, and 1.05 x on an overloaded machine. Light nodes alone are at 1.25 x. The full size was not run |
+| A relay's packets | 6,500 | About 6,800, by count: 7,616 less one for each poll. Not measured on separate machines |
+| `short-sessions` | 1.5 x | 2.29 x. Side by side, relays used 8% less CPU time with churn, but the calm blocks gained too |
+| A wallet | 1.5 ms | 1.86 ms, 8% less than 5eda08e side by side; 1.62 ms with `--env swarm:GOMAXPROCS=2` on a machine that was a third busy |
 
 **Spare keys.** In a network without blocks a wallet sends 32 keys at once. It did so after its last standby's greeting. Since relays [pace handshakes](join-shares.md), nodes that start together
 get their last standbys together, just before the devnet's first block. So over half of the keys competed with blocks 1 to 3, which are the ones whose p99 had risen.
@@ -55,13 +63,13 @@ The kernel's costs are estimates: 0.4 ns per byte and 10 µs per message.
 | 2.7 GB of replies on three hops, their two layers, and gathering and checking the samples | 5.2 |
 | 25,000 layers of renewals, at both ends | 2.0 |
 | 150,000 messages of light links | 1.5 |
-| Total; with both threads of every core busy, which slowed a pairing by half | 18; 27 |
+| Total; with both threads of every core busy, at 1.5 times the cost | 18; 27 |
 
 The target of about 41 is 1.5 times that floor. The remaining profile is flat. Of a relay's time, system calls take 18%, decoding and verifying 12%, X25519 and HPKE 10%, both ciphers 9%,
 the allocator and the collector 8%, the scheduler 8% and copies 7%. Of a swarm's, the sockets take 16%, HPKE 14%, the state machine 10% and the allocator and collector 10%.
 
 **A wallet.** These are the fastest of 300 runs, in µs: hash to the curve 72, subgroup check 40, lines of the summed key 128, both Miller loops 295, final exponentiation 305, and the header's signature 50.
-That is 0.89 ms, plus 1.1 µs for each key that is summed. The same pairing check takes 1.35 ms while the core's other thread is busy, and every earlier figure was from a busy machine.
+That is 0.89 ms, plus 1.1 µs for each key that is summed. The same check takes 1.35 ms in a swarm, probably because its nodes verify at the same moment, and so on both threads of every core.
 
 **Short sessions.** A join costs 21 circuits and one handshake per connection, which P5 and P3 need. Their public-key operations, accepts and closes alone are 31% of a calm relay's time.
 About as much again goes into steps, because joins make relays write to each other 23 times in 4 s instead of 5.
