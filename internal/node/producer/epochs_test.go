@@ -313,3 +313,37 @@ func TestActiveProducerStaysActiveInTheNextEpoch(t *testing.T) {
 		}
 	})
 }
+
+// A producer that the previous epoch does not list gets no notice from that epoch's members.
+func TestAddedStandbyTakesOverWithinTenSeconds(t *testing.T) {
+	runEpochTest(t, func(t *testing.T, f *epochFixture) {
+		next := f.Change(epochtest.Edit{Add: []roster.Role{roster.RoleProducer}, LeadHeights: testLeadHeights})
+		time.Sleep(30 * time.Second)
+		f.requireHeight(next.Producers[0], "second", next.FirstHeight)
+		time.Sleep(5 * time.Second)
+		f.Stop(next.Producers[0])
+		f.requireTimelyReceipt(next.Producers[1], next.FirstHeight+1)
+	})
+}
+
+func TestAddedProducerRestartsQuicklyWithoutTheServersOfThePreviousEpoch(t *testing.T) {
+	runEpochTest(t, func(t *testing.T, f *epochFixture) {
+		next := f.changeRoles(roster.RoleProducer, roster.RoleStorage, roster.RoleRelay)
+		f.waitUntilActive(next.Producers[0])
+		f.requireHeight(next.Producers[0], "second", next.FirstHeight)
+		time.Sleep(5 * time.Second)
+		f.Stop(append(f.Chain.Root().ListMembers(), next.Producers[0])...)
+		f.Start(next.Producers[0])
+		f.requireTimelyReceipt(next.Producers[0], next.FirstHeight+1)
+	})
+}
+
+func (f *epochFixture) requireTimelyReceipt(member roster.Member, expectedHeight uint64) {
+	f.t.Helper()
+	const takeoverTimeout = 10 * time.Second
+	start := time.Now()
+	f.waitUntilActive(member)
+	if f.requireHeight(member, "after the failure", expectedHeight); time.Since(start) > takeoverTimeout {
+		f.t.Errorf("the first receipt took %v, expected at most %v", time.Since(start), takeoverTimeout)
+	}
+}

@@ -28,7 +28,7 @@ const (
 	pullTimeout = 5 * time.Second
 )
 
-// gossip spreads the chain among the members of one epoch. It sends nothing until a link ends that epoch.
+// gossip spreads the chain among the members of one epoch. Until a link ends that epoch, it only tells its producers that it has started.
 type gossip struct {
 	runtime  *service.Runtime
 	noticed  chan struct{}
@@ -61,7 +61,10 @@ func newUpdateHandler(host *service.Host) transport.RequestHandler {
 }
 
 func (g *gossip) sendNotice(peer roster.NodeID) {
-	if progress := g.runtime.Chain.GetProgress(); progress.LatestEpoch > g.runtime.Network.Epoch && g.runtime.Mesh.IsConnected(peer) {
+	progress, network := g.runtime.Chain.GetProgress(), g.runtime.Network
+	// Storage nodes and relays learn the start of their epoch from its certificates. A new producer has no other source.
+	isStartNeeded := peer.Role == roster.RoleProducer && network.FirstHeight > 0 && progress.StartedEpoch == network.Epoch
+	if (progress.LatestEpoch > network.Epoch || isStartNeeded) && g.runtime.Mesh.IsConnected(peer) {
 		g.runtime.Mesh.Send(peer, kindNotice, transport.PriorityBatched, progress.Encode())
 	}
 }
