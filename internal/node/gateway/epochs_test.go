@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -8,6 +9,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -16,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/baltra/dasnet/client"
+	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/protocol/altda"
 	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -91,6 +94,24 @@ func TestUnknownEpochIsInvalidOnlyAfterFreshDenial(t *testing.T) {
 		get.requireReply(t, valid, http.StatusServiceUnavailable, "")
 		e.Root.SetFault(retrievaltest.FaultNone, e.Root.Storage[0])
 		get.requireReply(t, valid, http.StatusOK, "second")
+	})
+}
+
+// The denial needs no administrator's key. Retired servers that restart with empty data directories give it too.
+func TestKnownIssueRetiredStorageQuorumMakesANewGatewayDiscardACommitment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := retrievaltest.NewEpochs(t)
+		second := e.Advance(10)
+		path := formatPath(t, second, second.AddBlock(10, []byte("second")))
+		e.Root.SetFault(retrievaltest.FaultCrashed, e.Root.Servers...)
+		e.Root.SetFault(retrievaltest.FaultOldDisk, e.Root.Storage[:e.Root.Network.Quorum()]...)
+		commitment, err := hex.DecodeString(strings.TrimPrefix(path, "/get/0x"))
+		requireNoError(t, err)
+		err = newEpochHandler(t, newEpochConfig(e, e.Root.Network)).verifyUnknownEpoch(t.Context(), commitment)
+		if !errors.Is(err, altda.ErrInvalid) {
+			err = nil
+		}
+		knownissuetest.ExpectFailure(t, err)
 	})
 }
 
