@@ -18,6 +18,10 @@ Keys are kept for 1,024 blocks, not the 4,096 of raw receipts. The table then ha
 If the servers have lost a certified block and the producer lacks its index, waiting for it would stop every tenant for a quarter of the retention period, 42 hours. The producer
 waits 30 s, the deadline of a rebuild, and then logs that a retry may add a blob twice.
 
+That timeout alone was wrong. With 9 storage nodes as processes, of which 2 had missed the block, 3 had empty disks and 2 signers returned 45 s late, a key got receipts for heights 2 and 3,
+and both blocks were readable. The producer now also needs evidence: every storage node has answered, or 2f + 1 lack the block, which f non-signers and f old disks cannot explain.
+The cost is that blobs wait for one more storage node if a block is lost while a full third is down.
+
 ## Uncertified blocks
 
 The incumbent stalls after some servers have the header. The standby cannot read the block, packs the retries again, and then the incumbent resumes and completes its block: every blob is there twice.

@@ -2,6 +2,7 @@ package retrieval
 
 import (
 	"context"
+	"slices"
 
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/header"
@@ -17,4 +18,28 @@ func RequestHeldShards(ctx context.Context, requester transport.Requester, node 
 	}
 	reader := wire.NewReader(reply)
 	return reader.ReadUint32(), reader.Finish()
+}
+
+// IsLost reports whether the storage nodes prove that the absent ones cannot complete a certified block that a read has failed for:
+// all have answered, or more lack its shards than the third that need not sign and the third that may have old disks.
+func (f *Fetcher) IsLost(ctx context.Context, hash header.Hash) bool {
+	restricted := *f
+	restricted.nodes = slices.DeleteFunc(slices.Clone(f.nodes), func(node roster.NodeID) bool { return node.Role != roster.RoleStorage })
+	var replyCount, lackingCount int
+	return restricted.runQuery(ctx, query{
+		request:      request{kind: KindGetHeldShards, hash: hash},
+		maxReplySize: 4,
+		initialCount: len(restricted.nodes),
+		handleReply: func(_ roster.NodeID, reply []byte) (bool, error) {
+			reader := wire.NewReader(reply)
+			heldShards := reader.ReadUint32()
+			if err := reader.Finish(); err != nil {
+				return false, err
+			}
+			if replyCount++; heldShards == 0 {
+				lackingCount++
+			}
+			return replyCount == len(restricted.nodes) || lackingCount >= f.network.StorageWitnessCount(), nil
+		},
+	}) == nil
 }

@@ -387,6 +387,28 @@ func TestLostBlockWithAnUnknownIndexDelaysBlobsForTheRebuildDeadline(t *testing.
 	})
 }
 
+// Storage nodes 4 and 5 miss the block, 2 and 3 lose their disks, and 0 is down. The shards of 1 lack the index.
+func TestBlobsWaitForTheIndexOfABlockThatAnAbsentSignerHas(t *testing.T) {
+	runBlobTest(t, func(_ *testing.T, f *fixture) {
+		f.StopNodes(f.Storage[4:]...)
+		data := strings.Repeat("blob", 10_000)
+		first := f.submitBlob("a", data, "key", http.StatusOK)
+		time.Sleep(2 * time.Second)
+		f.RequireNoError(f.stop())
+		f.StopNodes(f.listServers(0, 6)...) // That empties the caches of whole blocks.
+		f.RemovePath("", f.Storage[2:4]...)
+		f.startServers(f.Storage[1:]...)
+		f.restartProducer(f.t.TempDir())
+		f.waitUntilProducerIsReady()
+		time.Sleep(time.Minute)
+		f.submitBlob("a", data, "key", http.StatusServiceUnavailable)
+		f.submitData("raw blocks do not wait", http.StatusOK, 2)
+		f.startServers(f.Storage[0])
+		time.Sleep(10 * time.Second)
+		f.requireReceipt(f.submitBlob("a", data, "key", http.StatusOK), first)
+	})
+}
+
 func TestQueuedBlobAboveTheNextEpochsBlockSizeIsRefused(t *testing.T) {
 	runEpochTest(t, func(t *testing.T, f *epochFixture) {
 		member := f.Chain.Root().Producers[0]

@@ -105,8 +105,8 @@ func (s *indexStore) listRecentBlocks() []*blocklog.Block {
 	return blocks[max(0, len(blocks)-recentBlockCount):]
 }
 
-// loadIndexes calls accept, concurrently, with the index of each block. It returns when it has all, when ctx ends, or when
-// the servers have lacked the remaining ones for lostBlockTimeout although two thirds of the storage nodes were connected.
+// loadIndexes calls accept, concurrently, with the index of each block. It returns when it has all, when ctx ends, or when the servers
+// have lacked the remaining ones for lostBlockTimeout although two thirds of the storage nodes were connected, and no absent one can have them.
 func (s *indexStore) loadIndexes(ctx context.Context, blocks []*blocklog.Block, accept func(blocklog.ID, blob.Index)) {
 	var failingSince time.Time
 	for delay := time.Duration(0); len(blocks) > 0 && timing.Sleep(ctx, delay); delay = loadRetryInterval {
@@ -134,11 +134,19 @@ func (s *indexStore) loadIndexes(ctx context.Context, blocks []*blocklog.Block, 
 		}
 		if failingSince.IsZero() || len(blocks) < previousCount || !s.isReady() {
 			failingSince = time.Now()
-		} else if time.Since(failingSince) >= lostBlockTimeout {
+		} else if time.Since(failingSince) >= lostBlockTimeout && s.areLost(ctx, blocks) {
 			s.logger.Error("the servers have lost blocks of blobs, so a retry of one of those blobs adds it again", "block_count", len(blocks), "error", err)
 			return
 		}
 	}
+}
+
+// areLost reports whether retrieval.Fetcher.IsLost holds for each of blocks.
+func (s *indexStore) areLost(ctx context.Context, blocks []*blocklog.Block) bool {
+	return !slices.ContainsFunc(blocks, func(block *blocklog.Block) bool {
+		network, found := s.fetcher.Chain.Get().GetNetwork(block.Epoch)
+		return found && !s.fetcher.GetFetcher(network).IsLost(ctx, block.Hash)
+	})
 }
 
 // loadIndex reads the cache, or else the pending block, or else the servers.
