@@ -49,8 +49,14 @@ func TestOverAThirdOfTheRelaysShortenAProbeButFindNoRelayDownAlone(t *testing.T)
 	for name, test := range map[string]struct {
 		reporterCount int
 		isSilent      bool
+		reported      byte
 		expectedDown  []int
-	}{"over a third": {3, true, []int{silentIndex}}, "a third": {2, true, nil}, "false reports": {4, false, nil}} {
+	}{
+		"over a third":                    {3, true, 1 << silentIndex, []int{silentIndex}},
+		"a third":                         {2, true, 1 << silentIndex, nil},
+		"false reports":                   {4, false, 1 << silentIndex, nil},
+		"reports from beyond a partition": {4, true, 1<<silentIndex | 1, nil},
+	} {
 		t.Run(name, func(t *testing.T) {
 			runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
 				client := connectRawClient(t, c, 0)
@@ -59,7 +65,7 @@ func TestOverAThirdOfTheRelaysShortenAProbeButFindNoRelayDownAlone(t *testing.T)
 				c.CertifyBlock(1)
 				time.Sleep(800 * time.Millisecond)
 				for index := range test.reporterCount {
-					report := relayproto.Heartbeat{Incarnation: 1, Weight: 16, SilentRelays: []byte{1 << silentIndex}}
+					report := relayproto.Heartbeat{Incarnation: 1, Weight: 16, SilentRelays: []byte{test.reported}}
 					links.injectFrames(frame{index + 1, 0, relayproto.KindHeartbeat, relayproto.EncodeHeartbeat(report)})
 				}
 				time.Sleep(100 * time.Millisecond)

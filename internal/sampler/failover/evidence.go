@@ -18,6 +18,8 @@ const (
 	reportLifetime = 10 * time.Second
 	// The node polls an entry that has trailed a standby for trailPollDelay, at most once per trailPollInterval.
 	trailPollDelay, trailPollInterval = time.Second, 4 * connections.PollInterval
+	// After a failure, a Subscribe that is unanswered for recheckDelay makes the node ask for the down relays again.
+	recheckDelay = 2 * step.AnswerTimeout
 	// maxTrailDuration bounds how long standbys that claim to be late themselves can keep the node at an entry.
 	maxTrailDuration = 30 * time.Second
 	// maxSuccessorPollCount bounds the standbys that the node polls before it leaves an entry that does not answer.
@@ -31,6 +33,9 @@ type evidence struct {
 	// From monitorAt on, monitorWriteCount more Monitors may have a write of their own. The others wait for a keepalive.
 	monitorAt         time.Time
 	monitorWriteCount int
+	// reporter had just found other relays down when the node subscribed, or is nil. hasRechecked is set once it has been polled.
+	reporter     *candidate
+	hasRechecked bool
 	// concealedAt is when a standby reported a fraud that the entry has not.
 	concealedAt time.Time
 	// accusedAt is when a report or a concealed fraud made the node poll the entry. Its answer ends that.
@@ -171,6 +176,30 @@ func (m *Manager) hasTimedOut(start time.Time, timeout time.Duration) bool {
 		m.entry.judgeAt = step.SelectEarlier(m.entry.judgeAt, start.Add(timeout+m.GetReadDelay()))
 	}
 	return hasTimedOut
+}
+
+// findReporter returns the standby that has most recently listed several down relays, unless the node knows the entry to be among them.
+func (m *Manager) findReporter() (reporter *candidate) {
+	for _, c := range m.candidates {
+		isRecent := c != m.entry.candidate && m.Now.Sub(c.ReportedAt) < step.EntryTimeout && c.DownRelays.Count() > 1
+		if isRecent && (reporter == nil || c.ReportedAt.After(reporter.ReportedAt)) && !m.IsEntryReportedDown() {
+			reporter = c
+		}
+	}
+	return reporter
+}
+
+// judgeSubscription reports whether the node has failed over to a relay that is down too. Relays that fail together are not all found at once.
+func (m *Manager) judgeSubscription() bool {
+	e := &m.entry
+	if e.judgeAt = (time.Time{}); !slices.Contains(m.candidates, e.reporter) || !m.hasTimedOut(e.subscribedAt, recheckDelay) {
+		return false
+	}
+	if !e.hasRechecked {
+		e.hasRechecked = true
+		m.connections.PollOnce(e.reporter.Connection)
+	}
+	return m.IsEntryReportedDown()
 }
 
 // judgeEntry returns why the node must leave its entry, or "".

@@ -131,6 +131,8 @@ func (m *Manager) Advance() {
 	case !m.connections.HasEntry():
 		if m.HasTimedOut(e.answerDueAt, 0) {
 			m.leaveEntry("it did not answer", true)
+		} else if m.judgeSubscription() {
+			m.leaveEntry("it did not answer, and a standby reports it down", true)
 		}
 	case e.isExhausted:
 		m.leaveEntry("too many circuits failed", true)
@@ -205,6 +207,7 @@ func (m *Manager) subscribe(c *candidate) {
 		return
 	}
 	m.entry, m.reserved = subscription{candidate: c, subscribedAt: m.Now, answerDueAt: m.AddJitter(m.getEntryTimeout())}, nil
+	m.entry.reporter = m.findReporter()
 	m.connections.SetEntry(c.Connection, false)
 	m.connections.SendRequest(c.Connection, &lightproto.Subscribe{Head: m.hooks.FindAnnouncedHeight()})
 }
