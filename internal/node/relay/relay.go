@@ -121,7 +121,7 @@ func newRelay(runtime *service.Runtime, limits limits) (*Relay, error) {
 	r.evidence = evidence.NewBroadcaster(runtime, r.replica, records, r.frontend)
 	r.reportDownRelays()
 	r.monitor.OnChange(func(int, bool) { r.reportDownRelays() })
-	r.monitor.OnDismissal(func() { r.frontend.Dismiss(r.hops.CountSubscribers()) })
+	r.monitor.OnDismissal(r.frontend.DismissAll)
 	return r, nil
 }
 

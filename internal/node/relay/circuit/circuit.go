@@ -107,13 +107,6 @@ func (h *Hops) Subscribe(destination *outbox.Outbox, head uint64) frontend.Subsc
 	return h.entry.subscribe(destination, head)
 }
 
-// CountSubscribers returns the number of light nodes whose entry this relay is.
-func (h *Hops) CountSubscribers() int {
-	h.entry.mutex.Lock()
-	defer h.entry.mutex.Unlock()
-	return len(h.entry.subscribers)
-}
-
 // Prepare implements frontend.Handlers.Prepare.
 func (h *Hops) Prepare(prepare *lightproto.Prepare) {
 	h.preparations.toMiddles.addElements(prepare.MiddleIndex, []onion.Preparation{prepare.Preparation})

@@ -195,13 +195,10 @@ func (t *clientTable) permitWaiting(c *client) bool {
 	return true
 }
 
-func (t *clientTable) dismiss(count int) {
+func (t *clientTable) dismissAll() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for c := range t.subscriptions {
-		if count--; count < 0 {
-			return
-		}
 		t.endSubscription(c, false)
 		t.requestTimes[c] = time.Time{}
 		t.refuse(c, "client_dismissed", lightproto.Refusal{RetryDelay: fullRetryDelay, Reason: lightproto.RefusalDismissed})

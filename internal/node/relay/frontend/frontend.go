@@ -129,8 +129,8 @@ func (f *Frontend) UpdateDownRelays(getDownRelays func() wire.Bitmap) {
 // GetDownRelays returns the value that UpdateDownRelays read last.
 func (f *Frontend) GetDownRelays() wire.Bitmap { return f.monitors.getDownRelays() }
 
-// Dismiss sends up to count random subscribers to other entries. It calls Subscription.End.
-func (f *Frontend) Dismiss(count int) { f.clients.dismiss(count) }
+// DismissAll sends all subscribers to other entries. It calls Subscription.End.
+func (f *Frontend) DismissAll() { f.clients.dismissAll() }
 
 // CountConnections returns the number of connected light nodes.
 func (f *Frontend) CountConnections() int { return len(f.clients.listOutboxes()) }

@@ -2,7 +2,7 @@
 //
 // A peer is down while its link is closed, and from an unanswered probe until its next heartbeat. It is excluded
 // for a while if it trails half of the relays by more than a timeout. Those timeouts grow with the other relays'
-// load, so without slack a slow relay keeps its circuits, and lowers its weight instead.
+// load. A relay that is only slower than the others lowers its weight, which moves its circuits between blocks.
 package liveness
 
 import (
