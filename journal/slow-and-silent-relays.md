@@ -56,14 +56,32 @@ The model's p99 in seconds. Each row includes those above it.
 
 | | 64: no fault | Burst | Kill | Partition | 192: no fault | Burst | Kill | Partition |
 |---|---|---|---|---|---|---|---|---|
-| Before | 1.9 | 9.0 | 10.9 | 11.7; 12.6 with a late certificate | 1.6 | 5.4 | 6.2 | 9.3; 11.4 with the block 1.5 s late |
+| Before | 1.9 | 9.0 | 10.9 | 11.7; 12.6 with a late certificate | 1.6 | 5.4 | 6.2 | 9.3; 8.8 with a late certificate; 11.4 with the block 1.5 s late |
 | Weights by lag, draining, holds that ignore light exits, early closes | 1.65 | 7.0 | 9.6 | | 1.05 | 3.7 | 2.6 | |
 | Nodes replace a circuit when hints list its exit as down | | | 9.1 | 10.6 | | | | |
 | Probes during a block, and shared reports | | | | 11.4 with a late certificate | | | 2.9 | 6.4 with the block late |
 | No weight at 1.55 times the median instead of about 1.9 | 1.5 | 6.6 | 7.5 | 8.3 to 11.1 with a late certificate | 1.0 | 3.5 | 2.8 | 4.8 with a late certificate |
-PARTITION_ROW
+| A node asks again for the down relays after an unanswered Subscribe | | | | 9.1 | | | | 5.0 |
+| The budget in proportion to the rating | 1.5 | 6.4 | 7.6 | | | | | |
+
+The model shows no gain from the last two. The first is for relays that are found in two groups, which cost one run of `partition-thirds` 5.6 s instead of 2.8.
 The burst of 3.7 s was measured with urgent hints, below. The partition at 192 relays was not measured without the probes, so their part of that gain is not separated from that of the weights.
-With 32 relays, of which the slowest is saturated, a burst fell from 60 s to 21 to 25 s.
+With 32 relays, of which the slowest is saturated, a burst fell from 60 s to 20 to 25 s.
+
+## On 192 machines
+
+One run each, on different machines and with other changes to the producer and the servers. The second lacks the last two rows above.
+
+| Worst block's p99, s | Before | After |
+|---|---|---|
+| No fault, blocks 7 to 12 | 1.31 to 1.37, and one at 2.4 | 1.13 to 1.37. Block 13 took 2.2, because a few machines stalled for 1.5 s |
+| The median verdict there | 1.0 to 1.1 | 0.8 to 0.95 |
+| Burst | 6.9 | 5.1, of which the certificate took 3.3 |
+| Kill | 3.5 | 4.6 |
+
+Real machines' speeds vary from block to block, which the model lacks. The weights follow the lower envelope, so 30% of the relays had shed load by block 13, and the budget was spent after the burst.
+Half of all circuits and a fifth of the subscribers moved within 24 blocks. Two relays that were slow later kept 1.25 times the uniform share, and were last in the kill.
+That is why the budget is now granted in proportion to the rating. Whether that suffices has not been measured on machines.
 
 ## What failed
 

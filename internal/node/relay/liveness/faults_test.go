@@ -167,6 +167,19 @@ func TestWeightOfAPeerRisesOnlyWithTheBlocks(t *testing.T) {
 	})
 }
 
+func TestSlightlySlowRelayLeavesTheBudgetToSlowerOnes(t *testing.T) {
+	for rating, expected := range map[relayproto.Rating]float64{4: lightproto.FullWeight, 12: 4} {
+		m := newTestMonitor(20)
+		for index := range m.relays[1:] {
+			m.relays[index+1].ratingOfSelf = rating
+		}
+		m.relays[1].weight, m.relays[2].weight = 0, 0 // They use half of the budget.
+		if m.adjustWeight(); m.relays[0].weight != expected {
+			t.Errorf("the weight at rating %d is %v, expected %v", rating, m.relays[0].weight, expected)
+		}
+	}
+}
+
 func TestFirstExclusionMovesSubscribersOnlyIntoSlack(t *testing.T) {
 	const slowIndex = 1
 	for load, expected := range map[int32]relayproto.Rating{10: relayproto.RatingExcluded, 70: 0} {

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -87,20 +88,24 @@ func (m *Monitor) RecordPushQuorum(height uint64, quorumDuration time.Duration, 
 	}
 }
 
-// adjustWeight follows the rating of half of the relays, as far as the others' weights leave room.
-// The producer can cause lateness, and must not raise any relay's share above lightproto.MaxShareRatio by it.
+// adjustWeight follows the rating of half of the relays, within a budget for the sum of all relays' reductions. The producer can
+// cause lateness, and must not raise any relay's share above lightproto.MaxShareRatio by it. A relay uses the budget
+// only up to the proportion of its rating, so that many slightly slow relays leave room for one that is very slow.
 func (m *Monitor) adjustWeight() {
-	self := &m.relays[m.links.Runtime.Self.Index]
-	upCount, othersWeight := 0, -int(self.weight)
+	self, rating := &m.relays[m.links.Runtime.Self.Index], m.findOwnRating()
+	if rating == relayproto.RatingExcluded {
+		return
+	}
+	var budget, othersReduction float64
 	for index := range m.relays {
 		if state := &m.relays[index]; state.isUp() {
-			upCount, othersWeight = upCount+1, othersWeight+int(state.weight)
+			budget += float64(rating) * (1 - 1/lightproto.MaxShareRatio)
+			if state != self {
+				othersReduction += lightproto.FullWeight - math.Floor(state.weight)
+			}
 		}
 	}
-	lowestWeight := float64(upCount*lightproto.FullWeight)/lightproto.MaxShareRatio - float64(othersWeight)
-	if rating := m.findOwnRating(); rating != relayproto.RatingExcluded {
-		self.weight = min(self.weight, max(float64(lightproto.FullWeight-rating), lowestWeight))
-	}
+	self.weight = min(self.weight, lightproto.FullWeight-min(float64(rating), math.Floor(budget-othersReduction)))
 }
 
 // findOwnRating returns the worst rating that half of the relays give this one, at least.
