@@ -24,8 +24,8 @@ var entryHop = hopConfig{
 // circuit and the circuit's middle, but not its exit or its cells.
 type entry struct {
 	*Config
-	uncertifiedQuota *rate.Limiter
-	filter           *replyFilter
+	uncertifiedQuota, weightQuota *rate.Limiter
+	filter                        *replyFilter
 
 	mutex                sync.Mutex
 	pendingSubscriptions map[*subscriber]uint64 // The heads of the nodes whose Subscribe has no answer yet.
@@ -55,6 +55,7 @@ type entry struct {
 func newEntry(config *Config) *entry {
 	e := &entry{
 		Config: config, uncertifiedQuota: rate.NewLimiter(uncertifiedRate, uncertifiedBurst), middles: newHop[entryState](config, entryHop),
+		weightQuota:          rate.NewLimiter(rate.Every(weightInterval), weightBurst),
 		pendingSubscriptions: map[*subscriber]uint64{}, subscribers: map[*subscriber]struct{}{}, unflushed: map[*subscriber]struct{}{},
 		scheduled: map[header.Hash]int{}, announced: map[header.Hash]*announcedHeader{}, certifiedHeight: config.GetHead(),
 	}
@@ -83,9 +84,6 @@ func (e *entry) CheckDeadlines(now rounds.Time) (hasDeadline bool) {
 	check := e.middles.checkDeadlines(now)
 	for key, circuits := range check.expired {
 		e.addDummies(circuits, key)
-	}
-	if e.hasLowerWeights() && !e.notices.isPending {
-		e.updateHints()
 	}
 	if e.notices.isDue(now) {
 		e.sendNotices()
@@ -129,9 +127,6 @@ func (e *entry) QueueFrames(s *rounds.Step) {
 	e.middles.handleTick(func(c *entryCircuit) { e.endCircuit(c, lightproto.CircuitLost) })
 	e.middles.queueRequests(math.MaxUint64)
 	e.announceScheduled()
-	if e.middles.tickCount%weightTickCount == 0 && !e.notices.isPending {
-		e.updateHints()
-	}
 	for s := range e.subscribers {
 		e.sendBundles(s, e.lacksCertificate)
 	}

@@ -13,6 +13,8 @@ const (
 	// The rating of a push rises from 0 to the full weight between these multiples of the time that half
 	// of the relays took for theirs. That time counts as at least minPushDuration, below which it is mostly noise.
 	fullWeightRatio, zeroWeightRatio, minPushDuration = 1.1, 1.55, 250 * time.Millisecond
+	// WeightStep is the least decrease of a weight, because each costs every light node hints, and many of them a write.
+	WeightStep = 4
 	// weightIncrement per block is so slow that a relay's circuits end before it can shed them again.
 	weightIncrement = 1.0 / 8
 )
@@ -105,7 +107,9 @@ func (m *Monitor) adjustWeight() {
 			}
 		}
 	}
-	self.weight = min(self.weight, lightproto.FullWeight-min(float64(rating), math.Floor(budget-othersReduction)))
+	if weight := lightproto.FullWeight - min(float64(rating), math.Floor(budget-othersReduction)); weight+WeightStep <= self.weight {
+		self.weight = weight
+	}
 }
 
 // findOwnRating returns the worst rating that half of the relays give this one, at least.
