@@ -63,14 +63,15 @@ The model's p99 in seconds. Each row includes those above it.
 | No weight at 1.55 times the median instead of about 1.9 | 1.5 | 6.6 | 7.5 | 8.3 to 11.1 with a late certificate | 1.0 | 3.5 | 2.8 | 4.8 with a late certificate |
 | A node asks again for the down relays after an unanswered Subscribe | | | | 9.1 | | | | 5.0 |
 | The budget in proportion to the rating | 1.5 | 6.4 | 7.6 | | | | | |
+| Decreases of at least 4, and one hint per 24 s after three | 1.7 | 7.8 | 8.1 | | | | | |
 
-The model shows no gain from the last two. The first is for relays that are found in two groups, which cost one run of `partition-thirds` 5.6 s instead of 2.8.
+The last row is the price of the damping that real machines need. The model shows no gain from the two before it. The first is for relays that are found in two groups, which cost one run of `partition-thirds` 5.6 s instead of 2.8.
 The burst of 3.7 s was measured with urgent hints, below. The partition at 192 relays was not measured without the probes, so their part of that gain is not separated from that of the weights.
 With 32 relays, of which the slowest is saturated, a burst fell from 60 s to 20 to 25 s.
 
 ## On 192 machines
 
-One run each, on different machines and with other changes to the producer and the servers. The second lacks the last two rows above.
+One run each, on different machines and with other changes to the producer and the servers. The second lacks the last three rows above.
 
 | Worst block's p99, s | Before | After |
 |---|---|---|
@@ -81,7 +82,10 @@ One run each, on different machines and with other changes to the producer and t
 
 Real machines' speeds vary from block to block, which the model lacks. The weights follow the lower envelope, so 30% of the relays had shed load by block 13, and the budget was spent after the burst.
 Half of all circuits and a fifth of the subscribers moved within 24 blocks. Two relays that were slow later kept 1.25 times the uniform share, and were last in the kill.
-That is why the budget is now granted in proportion to the rating. Whether that suffices has not been measured on machines.
+Every decrease of 3 also reached every light node, which downloaded 22,480 B per block instead of 19,980, and wrote 1.41 times instead of 1.10.
+That is why the budget is now granted in proportion to the rating, and why small decreases and frequent hints are gone. The hints of 192 relays now cost at most 160 B per block after the first three.
+
+P5's figure on pairs is unchanged in `linkability-small`: 51.69 to 52.05% in six runs before, and 51.62 to 52.05% in six after. That scenario drains no circuit. `linkability` gave 51.6% in one run with 403 drained ones.
 
 ## What failed
 
