@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/epoch/draft"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/transport"
 	"github.com/baltra/dasnet/internal/transport/chainsync"
 )
 
@@ -82,7 +84,7 @@ func (f networkPublishFlags) publishProposal(
 	if err := proposal.CheckAge(time.Now()); err != nil {
 		return nil, err
 	}
-	if err := checkNextMembers(ctx, chain, change.Network, warnings); err != nil && !f.allowsUnreachable {
+	if err := checkNextMembers(ctx, nil, chain, change.Network, warnings); err != nil && !f.allowsUnreachable {
 		return nil, fmt.Errorf("nothing was published: %w; --allow-unreachable publishes anyway", err)
 	}
 	return chainsync.Publish(ctx, nil, chain, proposal)
@@ -130,17 +132,18 @@ func approveProposal(chain *epoch.Chain, proposal *epoch.Proposal, signaturePath
 	return chain.Approve(proposal, signatures)
 }
 
-// checkNextMembers fails unless every new member of next runs with its key, and next has its quorums and a producer.
-// A moving member may answer at either address. It prints each member that does not answer.
-func checkNextMembers(ctx context.Context, chain *epoch.Chain, next *roster.Network, warnings io.Writer) error {
+// checkNextMembers fails unless every new member of next runs with its key, and next can start. Its quorums must not depend on
+// an address at which nobody answers yet, because no transition could correct a wrong one. It prints each member that does not answer.
+func checkNextMembers(ctx context.Context, dial transport.DialFunc, chain *epoch.Chain, next *roster.Network, warnings io.Writer) error {
 	nodes := next.ListNodes(roster.RoleProducer, roster.RoleStorage, roster.RoleRelay)
-	failures := make([]error, len(nodes))
+	failures, isAtOldAddress := make([]error, len(nodes)), make([]bool, len(nodes))
 	var probes sync.WaitGroup
 	for index, member := range next.ListMembers() {
 		probes.Go(func() {
-			failures[index] = chainsync.ProbeKey(ctx, nil, member.Address, member.IdentityKey)
+			failures[index] = chainsync.ProbeKey(ctx, dial, member.Address, member.IdentityKey)
 			if current, isKnown := chain.FindMember(member.IdentityKey); failures[index] != nil && isKnown && current.Address != member.Address {
-				failures[index] = chainsync.ProbeKey(ctx, nil, current.Address, member.IdentityKey)
+				failures[index] = chainsync.ProbeKey(ctx, dial, current.Address, member.IdentityKey)
+				isAtOldAddress[index] = failures[index] == nil
 			}
 		})
 	}
@@ -157,10 +160,19 @@ func checkNextMembers(ctx context.Context, chain *epoch.Chain, next *roster.Netw
 	if missingNewCount > 0 {
 		return fmt.Errorf("%d of the new members are not running; start them with the current network file and --listen", missingNewCount)
 	}
-	for _, err := range []error{next.CheckWitnessQuorum(running.Has), next.CheckRelayQuorum(running.Has), next.CheckCount(roster.RoleProducer, 1, running.Has)} {
-		if err != nil {
-			return fmt.Errorf("epoch %d could not certify a block, %w", next.Epoch, err)
-		}
+	if err := cmp.Or(checkFirstQuorums(next, running), next.CheckCount(roster.RoleProducer, 1, running.Has)); err != nil {
+		return fmt.Errorf("epoch %d could not certify a block, %w", next.Epoch, err)
+	}
+	for index, node := range nodes {
+		running[node] = running[node] && !isAtOldAddress[index]
+	}
+	if err := checkFirstQuorums(next, running); err != nil {
+		return fmt.Errorf("epoch %d depends on new addresses that do not answer yet, %w; move fewer servers in one proposal", next.Epoch, err)
 	}
 	return nil
+}
+
+// checkFirstQuorums returns nil if the running servers can certify the first block of network. None of them is current in a new epoch.
+func checkFirstQuorums(network *roster.Network, running roster.NodeSet) error {
+	return cmp.Or(network.CheckStartQuorum(running.Has, roster.NodeSet{}.Has), network.CheckRelayQuorum(running.Has))
 }
