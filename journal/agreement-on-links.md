@@ -38,3 +38,15 @@ The commitment could have been the link's certificate, but then the link and the
 The rules are pure functions. A model runs them on 10,000 random schedules with 6 nodes, one of them malicious, restarts and copied states, and then requires that an undisturbed coordinator finishes.
 Without any one of five rules it finds a violation within 750 schedules. The model has no lost disks. Those are covered by the argument for witness quorums, and by a test of whole
 servers in which all storage nodes crash at eight points of the agreement and two lose their disks.
+
+## What an independent review found
+
+The model has a malicious node and no lost disks, and the test of whole servers has lost disks and no malicious node. Together they break the first property: only the coordinator checks the witness quorum.
+Of 6 storage nodes, a malicious coordinator collected all four certificates from itself and three others. One of those lost its disk, the other two stopped, and the emptied node became current through
+4 storage nodes and the relays, none of which had a promise to report. The same proposal then got a second link with another first height.
+
+| Repair | Why it is not built yet |
+|---|---|
+| Each signer stores the decision on a witness quorum itself, before its vote for the link | About n^2 requests once per epoch. A decision must then never be replaced by one of a higher round, and a node that copies two decisions must refuse both |
+| Relays sign what they store, and a certificate with fewer than 2f + 1 storage nodes needs their signatures | A signature does not show that all members held the promise at one moment, which the third form of a start quorum relies on |
+| Require 2f + 1 storage nodes | A lost third could not be replaced |

@@ -54,3 +54,11 @@ A deadline after the link was rejected: on a network with rare blocks it would l
 - The proof that an epoch has started was recorded only with a new certificate. After the loss of every `chain` file the old epoch reopened until the next block. A start now takes it from the ledger.
 - A failed start of a new epoch ended the process, so a full disk would have stopped the old epoch too. It is now repeated.
 - The alerts took a leaving or joining server for one that lags.
+
+## What an operator's trial found
+
+- A standby that a transition had added needed 11.9 s for its first takeover, and 16 s in simulated time. Only the members of the ended epoch spread the start of the next one, and a producer stores no certificate
+  of its own in the chain. It therefore waited for the previous epoch to stall, at every start, and a further minute for a seal once those servers were off. Servers now notify the producers of a started epoch.
+- "Most peers that answer have released the epoch" was true for one peer of one. A new producer at the old one's address gives that answer, so a node without a ledger deleted its shards of retained blocks.
+  The rule now counts over a third of the storage nodes.
+- `publish` required a witness quorum of the next epoch, whose servers need a start quorum, and took a moving server's old address as proof of its new one.
