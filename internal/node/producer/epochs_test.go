@@ -347,3 +347,15 @@ func (f *epochFixture) requireTimelyReceipt(member roster.Member, expectedHeight
 		f.t.Errorf("the first receipt took %v, expected at most %v", time.Since(start), takeoverTimeout)
 	}
 }
+
+func TestLeavingProducerSendsTheReceiptOfABlobAtItsLastHeight(t *testing.T) {
+	runEpochTest(t, func(t *testing.T, f *epochFixture) {
+		outgoing, next := f.Chain.Root().Producers[0], f.changeRoles(roster.RoleProducer)
+		for height := uint64(3); height < next.FirstHeight; height++ {
+			time.Sleep(2 * time.Second)
+			f.requireHeight(outgoing, fmt.Sprint("blob ", height), height)
+		}
+		f.waitUntilActive(next.Producers[0])
+		f.requireHeight(next.Producers[0], fmt.Sprint("blob ", next.FirstHeight-1), next.FirstHeight-1)
+	})
+}

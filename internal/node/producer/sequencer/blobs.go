@@ -86,7 +86,10 @@ func (s *Sequencer) AppendBlobBlock(term Term, requiredLength int, seal func(adm
 // An abandoned block does not move to a new height, because its blobs would then follow later ones of their namespaces.
 func (s *Sequencer) ConfirmBlobBlock(ctx context.Context, block *blocklog.Block) error {
 	defer s.log.AddWaiter(block)()
-	if s.log.GetSnapshot(block).State < blocklog.StateDelivered {
+	// Once an epoch has no free height, the next term is that of another epoch, which may not list this producer.
+	running := s.findEpoch(block.Epoch)
+	isAtEpochEnd := !block.IsRestored && running != nil && !running.hasEnded() && !running.hasFreeHeight()
+	if s.log.GetSnapshot(block).State < blocklog.StateDelivered && !isAtEpochEnd {
 		if _, err := s.WaitForTerm(ctx); err != nil {
 			return err
 		}
