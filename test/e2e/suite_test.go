@@ -23,7 +23,7 @@ func TestSuiteTabulatesScenariosAndFailsIfOneFails(t *testing.T) {
 	for _, expected := range []string{
 		`possible +passed +\w+s +\d+ ms +-`,
 		`too-strict +FAILED +\w+s +\d+ ms +latency: p99 of`,
-		`without-blocks +FAILED +\w+s +- +.*has no \[\[block\]\] table`,
+		`without-blocks +FAILED +\w+s +- +.*has no \[\[block\]\] or \[\[tenant\]\] table`,
 		`1 of 3 scenarios passed`,
 	} {
 		if !regexp.MustCompile("(?m)^" + expected).MatchString(output) {
