@@ -31,7 +31,6 @@ The others come from the tests in simulated time.
 | Evidence uses idle time first | See below | 2.4 to 2.5 s | 1.9 s |
 | A higher block is younger, connected or not | A block is live within a minute of a lower one's certificate, even across an outage | 25 rounds of circuits with 192 relays, 4 with 64 | 1 |
 | | Otherwise up to eight classes are requested again at once | 26; 4 | At most 5; 2 |
-| One failed dial after the loss of all connections predicts the next | The backoff starts at 0.8 s instead of 0.1 | 6 dials in an outage of 4 s; 63,800 for 4,000 nodes in `recovery` | 3; 54,900 |
 
 Together: 3.55 writes per node and block before, and 1.63 after. With 64 relays and 5,000 nodes: 3.81 and 1.66, and a worst p99 of 6.2 and 1.2 s, though that build also has other changes.
 What remains above 1 is one request for each proof, and one to each colluder that announces a false one.
@@ -73,3 +72,9 @@ A lead in a series made every block of it pay for its own writes, so only eviden
 - **An entry that turns silent without early notices** is left 2.9 s after the first honest one, about 2 s after the next block at 4 s.
 - **A recovery needs 11 standby dials per node in the end,** because P3 does. Uploads and the next block need only the first connection.
 - A node that requests several classes again shows more of its cells to further exits, and the same number of circuits. Only a node without a block in the last minute does so.
+
+## Undone: an earlier backoff after a total loss
+
+Starting the backoff at 0.8 s instead of 0.1 s cut a recovery's dials from 63,800 to 54,900 for 4,000 nodes, and broke P5. In `linkability-small`, one relay linked 51.8 to 52.3% of the pairs in
+five runs of that commit, which all failed, against 51.3 to 51.4% in five runs of its parent. The likely cause: a node first dials the relays that it has not just lost, and forgets its failures only after many.
+With fewer dials it therefore connected to relays that it does not prefer, and of 16 relays too few remained as exits that are no contacts.

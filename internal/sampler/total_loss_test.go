@@ -135,13 +135,3 @@ func (s *simulation) colludeForNextDials(count int) {
 		}
 	}
 }
-
-func TestOutageOfAllRelaysCausesFewDials(t *testing.T) {
-	s := newSteadySimulation(t, 64, 1)
-	getWork := s.measureWork()
-	s.killRelays(selectAll)
-	s.advanceClock(4 * time.Second)
-	if dialCount, _ := getWork(); dialCount == 0 || dialCount > 3 {
-		t.Errorf("%d dials in 4 s, expected 1 to 3", dialCount)
-	}
-}

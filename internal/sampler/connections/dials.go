@@ -33,8 +33,6 @@ type dialState struct {
 	dialAt          time.Time
 	// These describe the dials since the last greeting.
 	failureCount, outdatedCount int
-	// isOutage is set if a full table of connections ended before them. A failed dial then suggests that the next would fail too.
-	isOutage bool
 	// busyRelays have had no time for a dial, and waitEndsAt is MaxDialDelay after the first wait, since the node began to bootstrap.
 	busyRelays []int
 	waitEndsAt time.Time
@@ -191,7 +189,7 @@ func (t *Table) handleGreeting(c *Connection) {
 		t.Poll(c)
 	}
 	t.failureCount, t.outdatedCount, t.busyRelays = 0, 0, step.RemoveElement(t.busyRelays, c.RelayIndex)
-	t.greetedAt, t.lastDialDuration, t.isOutage = t.Now, t.Now.Sub(c.dialedAt), false
+	t.greetedAt, t.lastDialDuration = t.Now, t.Now.Sub(c.dialedAt)
 	t.fastestDialDuration = min(t.fastestDialDuration, t.lastDialDuration)
 	if t.isBootstrapping && openCount == t.TargetCount {
 		t.isBootstrapping, t.redialCount, t.redialAt, t.busyRelays = false, 0, time.Time{}, nil
@@ -216,8 +214,6 @@ func (t *Table) Close(c *Connection) {
 	t.actions.Messages = slices.DeleteFunc(t.actions.Messages, func(message Message) bool { return message.RelayIndex == c.RelayIndex })
 	if !c.isOpen {
 		t.failureCount, t.failedAt[c.RelayIndex] = t.failureCount+1, t.Now
-	} else {
-		t.isOutage = len(t.connections) == 0 && len(t.closedAt) >= t.TargetCount
 	}
 	if !t.isBootstrapping && 3*t.CountOpen() <= t.TargetCount {
 		t.isBootstrapping, t.waitEndsAt = true, time.Time{}
@@ -227,8 +223,6 @@ func (t *Table) Close(c *Connection) {
 		t.waitingConnection = nil
 	case t.IsRefused() && !c.isOpen:
 		t.scheduleAttempt()
-	case t.isOutage && !c.isOpen:
-		t.dialAt = t.AddJitter(step.ComputeBackoff(step.AnswerTimeout, step.RetryInterval, t.failureCount))
 	case t.isBootstrapping:
 		t.dialAt = t.AddJitter(step.ComputeBackoff(step.AnswerTimeout/8, step.RetryInterval, t.failureCount))
 	case t.HasPassed(t.dialAt):
