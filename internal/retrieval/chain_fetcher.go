@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -40,6 +41,8 @@ type ChainConfig struct {
 type ChainFetcher struct {
 	ChainConfig
 	linkFetches singleflight.Group
+	// settledHeader has been certified for gapTimeout, so no later call of Follow waits for the heights directly below it.
+	settledHeader atomic.Pointer[header.Header]
 
 	mutex    sync.Mutex
 	fetchers map[*roster.Network]epochFetcher

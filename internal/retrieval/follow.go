@@ -5,6 +5,8 @@ import (
 	"errors"
 	"iter"
 	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/header"
 )
 
 const (
@@ -28,7 +30,7 @@ func (c *ChainFetcher) Follow(ctx context.Context, firstHeight uint64) iter.Seq2
 				for ; nextHeight <= listed.Header.Height && ctx.Err() == nil; nextHeight++ {
 					entry, err := listed, error(nil)
 					if nextHeight < listed.Header.Height {
-						entry, err = c.waitForHeight(ctx, nextHeight, gapDeadline)
+						entry, err = c.waitForHeight(ctx, nextHeight, listed.Header, gapDeadline)
 					}
 					if ctx.Err() == nil && !yield(entry, err) {
 						return
@@ -41,11 +43,19 @@ func (c *ChainFetcher) Follow(ctx context.Context, firstHeight uint64) iter.Seq2
 }
 
 // waitForHeight polls height until it is certified or pruned, or until deadline has passed and a quorum denies a certificate.
-func (c *ChainFetcher) waitForHeight(ctx context.Context, height uint64, deadline time.Time) (Entry, error) {
+// successor is the next certified header.
+func (c *ChainFetcher) waitForHeight(ctx context.Context, height uint64, successor header.Header, deadline time.Time) (Entry, error) {
+	if settled := c.settledHeader.Load(); settled != nil && *settled == successor {
+		deadline = time.Time{}
+	}
 	for {
 		entry, err := c.findInEpoch(ctx, c.Chain.Get().GetNetworkAt(height), height)
 		isDenied := errors.Is(err, ErrNotFound) || errors.Is(err, ErrNotCertified)
-		if err == nil || ctx.Err() != nil || errors.Is(err, ErrPruned) || isDenied && time.Now().After(deadline) {
+		isUnused := isDenied && time.Now().After(deadline)
+		if isUnused {
+			c.settledHeader.Store(&successor)
+		}
+		if err == nil || ctx.Err() != nil || errors.Is(err, ErrPruned) || isUnused {
 			entry.Header.Height = height
 			return entry, err
 		}

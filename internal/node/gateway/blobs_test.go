@@ -266,6 +266,30 @@ func TestFollowerWaitsForBlocksAndOutagesAndReportsAnUnusedHeight(t *testing.T) 
 	})
 }
 
+// A transition on an idle network leaves that many heights unused.
+func TestFollowerWaitsOnceForConsecutiveUnusedHeights(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const unusedCount = 96
+		cluster := retrievaltest.NewCluster(t, 6)
+		for _, height := range []uint64{1, unusedCount + 2} {
+			cluster.AddBlobBlock(height, retrievaltest.PackBlobs(map[string][][]byte{"a": {{1}}}))
+		}
+		start, reportedCount := time.Now(), 0
+		for list, err := range newBlobGateway(t, cluster, HandlerConfig{}).FollowBlobs(t.Context(), 2, "a") {
+			if !errors.Is(err, client.ErrNotFound) {
+				if err != nil || list.Height != unusedCount+2 {
+					t.Errorf("height %d has error %v, expected the block of height %d", list.Height, err, unusedCount+2)
+				}
+				break
+			}
+			reportedCount++
+		}
+		if elapsed := time.Since(start); reportedCount != unusedCount || elapsed < 30*time.Second || elapsed > heightWaitTimeout {
+			t.Errorf("%d unused heights took %v, expected %d in 30s to %v", reportedCount, elapsed, unusedCount, heightWaitTimeout)
+		}
+	})
+}
+
 func TestRangeCommitmentIsAnsweredWithItsBytesOrIsInvalid(t *testing.T) {
 	runArchiveTest(t, func(t *testing.T, f *archiveFixture) {
 		data := retrievaltest.GenerateData(1, 200_000)
