@@ -105,3 +105,9 @@ P5's figure on pairs is unchanged in `linkability-small`: 51.69 to 52.05% in six
 - **Beyond the network's capacity, moves make it worse.** With 32 relays at 1.3 times the cost, the worst block took 100 s instead of 74.
 - **A backlog of over 45 s** still ends in dummies.
 - **A verdict takes 3.06 round trips and the light node's link.** The samples are at the entry after 2, so all of it is the certificate.
+
+## A push is owed only for a certified block
+
+Ratings start before the certificate, so at first they also counted blocks that honest relays must not push. In `notice-flood`, colluders pushed a series of mis-encoded blocks, the honest relays excluded
+each other, and the next honest block took 9 to 12 s instead of 0.5 s. Rating only the pushes that arrive fixed that, but let a producer that starves thirds in turn cause a second failover.
+A missing push now counts once its block is certified. The runs on separate machines precede this fix.

@@ -138,6 +138,7 @@ func (m *middle) checkPushes(pool *replyPool, now rounds.Time) (hasDeadline bool
 			return false
 		}
 		pool.pushes = deadline{dueAt: block.certifiedAt, quorumAt: now}
+		m.Monitor.RecordCertifiedBlock(pool.height)
 		for exitIndex, hasPushed := range pool.hasPushed {
 			if !hasPushed && m.Monitor.IsSettled(exitIndex) {
 				pool.lateExits = append(pool.lateExits, exitIndex)

@@ -192,3 +192,19 @@ func TestFirstExclusionMovesSubscribersOnlyIntoSlack(t *testing.T) {
 		}
 	}
 }
+
+func TestBlocksThatHonestRelaysOmitLowerNoRating(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newTestMonitor(6)
+		for height := range uint64(5) {
+			m.RecordPushQuorum(height+1, 250*time.Millisecond, []bool{true, true, true, false, false, false})
+			m.advanceClock(2 * time.Second)
+		}
+		m.pushBlock(6, 3, 0)
+		for index := range m.relays {
+			if state := &m.relays[index]; !state.isUp() || state.getRating() != 0 || state.faultAt != 0 {
+				t.Errorf("relay %d has the rating %d and a fault at %v, expected neither", index, state.getRating(), state.faultAt)
+			}
+		}
+	})
+}

@@ -30,6 +30,8 @@ type pushTiming struct {
 	quorumAt       time.Time
 	quorumDuration time.Duration
 	ratedQuorumAt  time.Time
+	// isOwed is set once that block is certified. Honest relays omit a mis-encoded or withheld one, which colluders may push.
+	isOwed bool
 }
 
 // ratePush rates the missing push by its lag so far, at most once per block.
@@ -59,8 +61,21 @@ func (m *Monitor) RecordPush(relayIndex int, height uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if pushes := &m.relays[relayIndex].pushes; !pushes.quorumAt.IsZero() && height >= pushes.height {
-		m.ratePush(&m.relays[relayIndex])
-		pushes.quorumAt = time.Time{}
+		if height == pushes.height || pushes.isOwed {
+			m.ratePush(&m.relays[relayIndex])
+		}
+		pushes.quorumAt, pushes.isOwed = time.Time{}, false
+	}
+}
+
+// RecordCertifiedBlock lets the missing pushes of a block lower ratings even if they never arrive.
+func (m *Monitor) RecordCertifiedBlock(height uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for index := range m.relays {
+		if pushes := &m.relays[index].pushes; !pushes.quorumAt.IsZero() && pushes.height == height {
+			pushes.isOwed = true
+		}
 	}
 }
 
@@ -82,7 +97,7 @@ func (m *Monitor) RecordPushQuorum(height uint64, quorumDuration time.Duration, 
 		switch state := &m.relays[index]; {
 		case hasPushed[index] || state.isSilent || !m.isConnectedForLong(state):
 			state.pushes = pushTiming{}
-		case state.pushes.quorumAt.IsZero():
+		case !state.pushes.isOwed:
 			state.pushes.height, state.pushes.quorumAt, state.pushes.quorumDuration = height, now, quorumDuration
 		default:
 			m.ratePush(state)
