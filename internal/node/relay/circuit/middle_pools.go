@@ -27,6 +27,8 @@ type replyPool struct {
 	blockKey
 	held, released []*replyBatch
 	hasPushed      []bool // By exit index.
+	// isPushAdmitted precedes hasPushed by the re-encryption, during which a frame that waited for its header may be handled too.
+	isPushAdmitted []bool
 	// answeredIDs holds the LastBatchID of the latest frame to each entry.
 	answeredIDs []uint64
 	// heldAt and mostlyPushedAt date the current hold.
@@ -46,7 +48,9 @@ func (m *middle) getPool(key blockKey) *replyPool {
 			return m.pools[index]
 		}
 	}
-	m.pools = slices.Insert(m.pools, index, &replyPool{blockKey: key, hasPushed: make([]bool, m.CountRelays()), answeredIDs: make([]uint64, m.CountRelays())})
+	m.pools = slices.Insert(m.pools, index, &replyPool{
+		blockKey: key, hasPushed: make([]bool, m.CountRelays()), isPushAdmitted: make([]bool, m.CountRelays()), answeredIDs: make([]uint64, m.CountRelays()),
+	})
 	return m.pools[index]
 }
 

@@ -46,7 +46,11 @@ func (m *middle) admitReplies(exitIndex int, key blockKey, isCertified bool, rep
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	recordReply := m.exits.startFrame(exitIndex, key, isCertified)
-	isExpected := replies.FirstBatchID == 0 && history.IsRecent(key.height, m.GetHead()) && !m.getPool(key).hasPushed[exitIndex]
+	isExpected := false
+	if replies.FirstBatchID == 0 && history.IsRecent(key.height, m.GetHead()) {
+		pool := m.getPool(key)
+		isExpected, pool.isPushAdmitted[exitIndex] = !pool.isPushAdmitted[exitIndex], true
+	}
 	admitted := make([]pooledReply, 0, replies.Len())
 	for c, reply := range pairReplies(m.listBatches(exitIndex, replies.FirstBatchID, replies.LastBatchID), replies) {
 		admitted = append(admitted, pooledReply{c, c.replyCount, reply})
