@@ -141,7 +141,7 @@ func (a *Archiver) inspectObject(ctx context.Context, entry retrieval.Entry, che
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
 		return err == nil, nil
 	}
-	if !errors.Is(err, archive.ErrCorrupt) && !a.isStoreReadable(ctx) {
+	if ctx.Err() != nil || !errors.Is(err, archive.ErrCorrupt) && !a.isStoreReadable(ctx) {
 		return false, err
 	}
 	if !errors.Is(err, archive.ErrAbsentOrForbidden) {
