@@ -56,6 +56,8 @@ type Submission struct {
 	ReceiptLimit time.Duration `json:"receipt_limit_ns,omitzero"`
 	// CountLimits applies to the mean over the consecutive blocks that have the same limits.
 	CountLimits CountLimits `json:"count_limits,omitempty"`
+	// IsPacked means that the producer packed the block from blobs, so that its size varies.
+	IsPacked bool `json:"packed,omitzero"`
 	// RequireRebuild demands a Rebuild of an honest block that was reported
 	// available. Other blocks always need one.
 	RequireRebuild bool `json:"require_rebuild,omitzero"`

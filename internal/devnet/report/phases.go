@@ -25,7 +25,7 @@ type PhaseTable struct {
 	FirstHeight uint64              `json:"first_height"`
 	LastHeight  uint64              `json:"last_height"`
 	BlockCount  int                 `json:"block_count"`
-	SizeBytes   int                 `json:"size_bytes"`
+	SizeBytes   int                 `json:"size_bytes"` // the mean
 	CountLimits history.CountLimits `json:"count_limits,omitempty"`
 	// Start is relative to the first block of the run. The period lasts until the next table's first block.
 	Start    Milliseconds `json:"start_ms"`
@@ -127,7 +127,7 @@ func (r *Report) addPhases(recorded *history.History, observations []*Observatio
 }
 
 func (o *Observation) beginsOtherTable(next *Observation) bool {
-	return next.Behavior != o.Behavior || !o.External && (next.Size != o.Size || next.VerdictP99Limit != o.VerdictP99Limit || !maps.Equal(next.CountLimits, o.CountLimits))
+	return next.Behavior != o.Behavior || !o.External && (next.IsPacked != o.IsPacked || !o.IsPacked && next.Size != o.Size || next.VerdictP99Limit != o.VerdictP99Limit || !maps.Equal(next.CountLimits, o.CountLimits))
 }
 
 // countLightWrites divides the light nodes' writes during period by the verdicts that they owed on blocks, given or not.
@@ -169,14 +169,16 @@ func (s phaseSources) countEvents(period window) map[string]map[string]int64 {
 
 func (s phaseSources) buildTable(blocks []*Observation, period window, loadEnd history.Time) PhaseTable {
 	table := PhaseTable{
-		Behavior: blocks[0].Behavior, SizeBytes: blocks[0].Size, BlockCount: len(blocks),
+		Behavior: blocks[0].Behavior, BlockCount: len(blocks),
 		CountLimits: blocks[0].CountLimits, Duration: ToMilliseconds(period.getDuration()),
 		Traffic: s.traffic.measureTraffic(period, len(blocks)), CPUSecondsPerBlock: map[string]float64{},
 		LightWritesPerBlock: s.countLightWrites(blocks, period), Events: s.countEvents(period),
 	}
 	var measured []blockPhases
 	var windows []window
+	totalSize := 0
 	for _, block := range blocks {
+		totalSize += block.Size
 		if block.Height != 0 {
 			table.FirstHeight, table.LastHeight = min(cmp.Or(table.FirstHeight, block.Height), block.Height), max(table.LastHeight, block.Height)
 		}
@@ -190,6 +192,7 @@ func (s phaseSources) buildTable(blocks []*Observation, period window, loadEnd h
 		}
 		measured, windows = append(measured, phases), append(windows, active)
 	}
+	table.SizeBytes = totalSize / len(blocks)
 	table.Phases, table.Usage = summarizePhases(measured), s.usage.measureUsage(mergeWindows(windows), period, len(blocks))
 	for _, role := range reportedRoles {
 		table.CPUSecondsPerBlock[role] = divide(s.usage.sumCPUSeconds(role, period), len(blocks))

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/baltra/dasnet/client"
 	"github.com/baltra/dasnet/internal/base/timing"
@@ -120,7 +121,7 @@ func (l *tenantLoad) addReceipt(ctx context.Context, receipt client.Receipt, rec
 	if !isKnown {
 		block = &blobBlock{submission: history.Submission{
 			Sequence: len(l.timeline.Blocks) + int(receipt.Height), Height: receipt.Height, Header: history.Hash(receipt.HeaderHash),
-			Behavior: history.BehaviorHonest, Honest: true, Expected: history.ExpectAvailable,
+			Honest: true, IsPacked: true, Expected: history.ExpectAvailable,
 			Size: receipt.Header.Commitment.BlockLength, Certified: receivedAt,
 		}}
 		l.blocks[receipt.Height] = block
@@ -130,6 +131,8 @@ func (l *tenantLoad) addReceipt(ctx context.Context, receipt client.Receipt, rec
 	if !isKnown {
 		sealedAt := l.fetchSubmissionTime(ctx, report.Block{Height: receipt.Height, HeaderHash: block.submission.Header})
 		block.submission.Scheduled = cmp.Or(sealedAt, history.FromTime(l.Start.GetTime(packed.At)))
+		period := l.timeline.GetPeriod(scenario.Duration(block.submission.Scheduled.Sub(history.FromTime(l.Start.GetTime(0)))))
+		block.submission.Behavior, block.submission.VerdictP99Limit, block.submission.CountLimits = period.Label, time.Duration(period.VerdictP99), period.Counts
 		l.recorder.Record(block.submission)
 	}
 }

@@ -51,6 +51,12 @@ func (scenario *Scenario) Compile(blockSeed string) (*Timeline, error) {
 	if err := addTables("group", scenario.Groups, timeline.addGroup); err != nil {
 		return nil, err
 	}
+	if len(scenario.Periods) > 0 && len(scenario.Tenants) == 0 {
+		return nil, errors.New("a [[period]] table needs a [[tenant]] table")
+	}
+	if err := addTables("period", scenario.Periods, timeline.addPeriod); err != nil {
+		return nil, err
+	}
 	if err := addTables("tenant", scenario.Tenants, timeline.addTenant); err != nil {
 		return nil, err
 	}

@@ -47,7 +47,8 @@ type Scenario struct {
 	Events      []EventSpec      `toml:"event"`
 	Readers     []ReaderSpec     `toml:"reader"`
 	Tenants     []Tenant         `toml:"tenant"`
-	// TenantIntervalCount is the number of intervals for which the tenants submit.
+	Periods     []Period         `toml:"period"`
+	// TenantIntervalCount is the number of intervals for which the tenants submit, unless there are Periods.
 	TenantIntervalCount int `toml:"tenant_intervals"`
 }
 
@@ -214,7 +215,7 @@ func Parse(content []byte) (*Scenario, error) { return NewDefault().Extend(conte
 func (scenario *Scenario) Extend(content []byte) (*Scenario, error) {
 	parsed := new(*scenario)
 	parsed.Name, parsed.Groups, parsed.Blocks, parsed.Events, parsed.Readers = "", nil, nil, nil, nil
-	parsed.Tenants, parsed.Transitions = nil, nil
+	parsed.Tenants, parsed.Periods, parsed.Transitions = nil, nil, nil
 	parsed.Limits.VerdictP99 = nil // Decoding would write through the pointer into scenario.
 	if err := tomlfile.Decode(content, parsed); err != nil {
 		return nil, err
@@ -223,6 +224,7 @@ func (scenario *Scenario) Extend(content []byte) (*Scenario, error) {
 	parsed.Groups, parsed.Blocks = slices.Concat(scenario.Groups, parsed.Groups), slices.Concat(scenario.Blocks, parsed.Blocks)
 	parsed.Events, parsed.Readers = slices.Concat(scenario.Events, parsed.Events), slices.Concat(scenario.Readers, parsed.Readers)
 	parsed.Tenants, parsed.Transitions = slices.Concat(scenario.Tenants, parsed.Tenants), slices.Concat(scenario.Transitions, parsed.Transitions)
+	parsed.Periods = slices.Concat(scenario.Periods, parsed.Periods)
 	if parsed.Version != FormatVersion {
 		return nil, fmt.Errorf("unsupported scenario version %d, expected %d", parsed.Version, FormatVersion)
 	}

@@ -95,8 +95,11 @@ func (timeline *Timeline) ListBlobs() (blobs []Blob) {
 			length := int((0.5 + random.Float64()) * meanShare * float64(timeline.GetTenantCapacity()))
 			blobs = append(blobs, Blob{tenant.Name, len(blobs) - firstPosition, at, max(1, length)})
 		}
-		for position := range timeline.TenantIntervalCount * tenant.BlobCount {
-			addBlob(Duration(position/tenant.BlobCount)*interval + Duration(random.Int64N(int64(interval))))
+		var dueCount float64
+		for start := Duration(0); start < timeline.getTenantEnd(); start += interval {
+			for dueCount += float64(timeline.GetPeriod(start).Scale) * float64(tenant.BlobCount); dueCount >= 1; dueCount-- {
+				addBlob(start + Duration(random.Int64N(int64(interval))))
+			}
 		}
 		for range min(timeline.TenantIntervalCount, 1) * int(float64(tenant.Backlog)/meanShare) {
 			addBlob(timeline.getTenantEnd() / 4)

@@ -193,6 +193,7 @@ type Timeline struct {
 	Events      []Event         `json:"events,omitempty"`
 	Reads       []Read          `json:"reads,omitempty"`
 	Tenants     []Tenant        `json:"tenants,omitempty"`
+	Periods     []Period        `json:"periods,omitempty"`
 	// TenantIntervalCount is the number of intervals for which Tenants submit.
 	TenantIntervalCount int `json:"tenant_intervals,omitempty"`
 	// MaxClientCount is 0 if the scenario does not set it.
