@@ -93,6 +93,7 @@ func (h *Host) ServeRuntimes() {
 // SetActive makes r decide the Host's health, and supply its other routes and metrics.
 func (h *Host) SetActive(r *Runtime) {
 	h.active.Store(r)
+	h.budgets.SetActive(r.Budgets)
 	h.httpServer.health.Store(r.health)
 }
 
@@ -101,6 +102,7 @@ func (h *Host) SetInactive(cause error) {
 	idle := new(health)
 	idle.unreadyCause.Store(&cause)
 	h.active.Store(nil)
+	h.budgets.SetActive(nil)
 	h.httpServer.health.Store(idle)
 }
 

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/baltra/dasnet/internal/base/traffic"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/chainstore"
 	"github.com/baltra/dasnet/internal/transport"
@@ -76,6 +77,7 @@ type Host struct {
 	httpServer *HTTPServer
 	stages     *prometheus.HistogramVec
 	trace      trace
+	budgets    budget.Process
 
 	addresses        AddressSet
 	pendingListeners []net.Listener // bound, but not yet passed to Port

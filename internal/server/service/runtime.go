@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/transport"
 )
@@ -29,6 +30,8 @@ type Runtime struct {
 	Mesh    transport.Mesh
 	Mux     *http.ServeMux
 	Metrics *prometheus.Registry
+	// Budgets is this epoch's part of the process's memory budgets.
+	Budgets *budget.Accounts
 
 	managedMesh   ManagedMesh
 	health        *health
@@ -91,6 +94,7 @@ func (h *Host) OpenRuntime(network *roster.Network) (*Runtime, error) {
 func (r *Runtime) initialize(network *roster.Network) (err error) {
 	r.Config = r.Host.Config
 	r.Network, r.DataDirectory, r.Epoch = network, r.GetEpochDirectory(network), Epoch{number: network.Epoch, chain: r.Chain}
+	r.Budgets = r.budgets.OpenAccounts(budget.Derive(network, r.Role))
 	if key := r.FindKey(network); key != nil {
 		r.Key = key
 	}
@@ -167,6 +171,7 @@ func (r *Runtime) Close() {
 		r.managedMesh.Close()
 	}
 	r.requiredPaths.close()
+	r.Budgets.Close()
 	if r.ownsHost {
 		r.Host.Close()
 	}

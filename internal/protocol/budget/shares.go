@@ -1,0 +1,104 @@
+package budget
+
+import (
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+// Share names one budget. Each kind of buffer has its own, so that a flood of one kind takes nothing from the others.
+type Share int
+
+// The shares that count the padded lengths of blocks. A block's decoder or square takes a multiple of that.
+const (
+	// Decoders collect the blocks in flight.
+	Decoders Share = iota
+	// SavedRows belong to blocks that lost their decoders while they waited for the rate limits.
+	SavedRows
+	// RecentBlocks and HistoricalBlocks are verified blocks, the latter fetched for old heights.
+	RecentBlocks
+	HistoricalBlocks
+	// SampledSquares are kept for circuits that arrive after their block.
+	SampledSquares
+	// ExitSquares wait for a round of a relay's exit, and as many are in a round.
+	ExitSquares
+	// ShardWrites wait for the disk.
+	ShardWrites
+	// Rebuilds are decoded by a relay from light nodes' cells.
+	Rebuilds
+	// PendingBlocks are being received by the producer or await a certificate, and ExtendingBlocks are being extended by it.
+	PendingBlocks
+	ExtendingBlocks
+
+	// The remaining shares count the bytes of buffers that peers and clients fill.
+
+	// SendQueues and ReceiveWindows are those of server links.
+	SendQueues
+	ReceiveWindows
+	// MemberReplies and AnonymousReplies answer requests on server links.
+	MemberReplies
+	AnonymousReplies
+	// RecoveryCells wait at an exit, and Uploads on their way there.
+	RecoveryCells
+	Uploads
+	// HeldReplies wait for their header, PendingReplies for a step, and Bundles for a subscriber's other replies.
+	HeldReplies
+	PendingReplies
+	Bundles
+	// Outboxes hold the messages that light nodes have yet to read.
+	Outboxes
+
+	shareCount
+)
+
+const (
+	mebibyte = 1 << 20
+	// largestBlock is the lower bound of every share that must hold one block. A certified block may exceed a lowered max_block_size.
+	largestBlock = square.MaxBlockLength
+
+	// BlockLifetime is how long a server keeps a verified block in memory, unless RecentBlocks is exceeded.
+	BlockLifetime = 60 * time.Second
+	// pipelineDuration is the time from a block's first row to its certificate that the dispersal window covers.
+	pipelineDuration = 3 * time.Second
+)
+
+// Sizes holds the size of each Share, which is 0 if the role does not use it.
+type Sizes [shareCount]int
+
+// Derive returns the budgets of a process of role.
+func Derive(network *roster.Network, role roster.Role) Sizes {
+	load := GetMaxLoad(network)
+	sizes := Sizes{SendQueues: 128 * mebibyte, ReceiveWindows: 64 * mebibyte, MemberReplies: 96 * mebibyte, AnonymousReplies: 64 * mebibyte}
+	if role == roster.RoleProducer {
+		sizes[PendingBlocks] = GetPendingSize(network)
+		sizes[ExtendingBlocks] = 2 * largestBlock
+		sizes[SendQueues] *= 2 // It queues the rows of a whole window, which it holds anyway.
+		return sizes
+	}
+	sizes[Decoders] = GetDispersalWindow(network)
+	// A server receives up to 8/3 of the burst.
+	sizes[SavedRows] = clamp(load.BurstSize/3*10, 2*largestBlock, 5*largestBlock)
+	// Padding can double a block.
+	sizes[RecentBlocks] = 2 * clamp(load.BurstSize/3*5+load.getSustainedSize(BlockLifetime), 2*largestBlock, 10*largestBlock)
+	sizes[HistoricalBlocks] = largestBlock
+	sizes[ShardWrites] = 4 * largestBlock
+	if role == roster.RoleRelay {
+		sizes[HistoricalBlocks] = 4 * largestBlock
+		sizes[SampledSquares], sizes[ExitSquares], sizes[Rebuilds] = 48*mebibyte, 56*mebibyte, largestBlock
+		sizes[RecoveryCells], sizes[Uploads] = 192*mebibyte, 256*mebibyte
+		sizes[HeldReplies], sizes[PendingReplies], sizes[Bundles], sizes[Outboxes] = 96*mebibyte, 64*mebibyte, 192*mebibyte, 128*mebibyte
+	}
+	return sizes
+}
+
+// GetDispersalWindow returns the bound on the padded lengths of the blocks that the producer has in flight.
+// It is also the size of every server's Decoders, so the servers of a quorum never wait for memory.
+func GetDispersalWindow(network *roster.Network) int {
+	return clamp(GetMaxLoad(network).getSustainedSize(pipelineDuration), 3*largestBlock, 4*largestBlock)
+}
+
+// GetPendingSize returns the default of PendingBlocks, which also bounds the blocks whose rows the producer holds.
+func GetPendingSize(network *roster.Network) int {
+	return max(8*largestBlock, 2*GetDispersalWindow(network))
+}
