@@ -45,8 +45,13 @@ The model has a malicious node and no lost disks, and the test of whole servers 
 Of 6 storage nodes, a malicious coordinator collected all four certificates from itself and three others. One of those lost its disk, the other two stopped, and the emptied node became current through
 4 storage nodes and the relays, none of which had a promise to report. The same proposal then got a second link with another first height.
 
-| Repair | Why it is not built yet |
+The missing invariant: a vote must attest the witness quorum, because a certificate is all that later phases see.
+
+| Repair | Result |
 |---|---|
-| Each signer stores the decision on a witness quorum itself, before its vote for the link | About n^2 requests once per epoch. A decision must then never be replaced by one of a higher round, and a node that copies two decisions must refuse both |
+| Each signer stores the decision on a witness quorum itself, before its vote for the link | Rejected. It prevents the second link but not the second decision. A coordinator that shows each decision to half of the servers then stops the network at its fence for good |
+| The same for the lock only | Rejected. A node prepares a higher round, loses its disk and then stores the older lock, so two ballots are decided |
+| Each voter forwards the request of phases 2 and 3 to a witness quorum | Rejected. The rate limit on rounds is per coordinator. A forwarded round either bypasses it or spends an honest node's allowance |
+| Each voter asks a witness quorum whether it holds the promise, which only the coordinator can give it (chosen) | The old argument holds unchanged. Two requests per pair of servers and transition, and two more with a mixed quorum. The check runs outside the request's handler, of which a server has only 32 |
 | Relays sign what they store, and a certificate with fewer than 2f + 1 storage nodes needs their signatures | A signature does not show that all members held the promise at one moment, which the third form of a start quorum relies on |
 | Require 2f + 1 storage nodes | A lost third could not be replaced |

@@ -6,12 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/timing"
-	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -52,8 +50,13 @@ func (s *Server) Submit(ctx context.Context, proposal *epoch.Proposal) error {
 	return s.saveState()
 }
 
-// Run coordinates whenever the agreement has stalled, until ctx ends or the link is known. Only a storage node calls it.
+// Run confirms this node's promises, and coordinates whenever the agreement has stalled, until ctx ends or the link is known. Only a storage node calls it.
 func (s *Server) Run(ctx context.Context) {
+	var confirmations sync.WaitGroup
+	defer confirmations.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	confirmations.Go(func() { s.confirmPromises(ctx) })
 	network := s.runtime.Network
 	for !s.hasLink() {
 		var takeover <-chan time.Time
@@ -132,8 +135,8 @@ type collection struct {
 	refusal    error // the latest one
 }
 
-// collectVotes returns nil once addVote has a certificate. A preparation and a commitment also need a witness quorum, because they are promises.
-func (s *Server) collectVotes(ctx context.Context, r request, proposal *epoch.Proposal, addVote func(int, header.Vote) (bool, error)) (err error) {
+// collectVotes returns nil once addVote has a certificate. It also passes a promise to the relays if the storage nodes are slow, because their votes need a witness quorum.
+func (s *Server) collectVotes(ctx context.Context, r request, proposal *epoch.Proposal, addVote func(int, header.Vote) (bool, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, phaseTimeout)
 	defer cancel()
 	c := &collection{
@@ -144,23 +147,15 @@ func (s *Server) collectVotes(ctx context.Context, r request, proposal *epoch.Pr
 	}
 	network := s.runtime.Network
 	storage := network.ListNodes(roster.RoleStorage)
-	if r.phase == phasePrepare || r.phase == phaseCommit {
-		err = witness.Quorum{Network: network, Preferred: storage, StoreAt: c.requestVote}.Run(ctx)
+	requests := witness.Replication{Nodes: storage, Preferred: storage, StoreAt: c.requestVote, IsSufficient: c.hasCertificate}
+	if r.phase.isPromise() {
+		requests.Nodes = network.ListNodes(roster.RoleStorage, roster.RoleRelay)
 	}
-	if err == nil {
-		remaining := slices.DeleteFunc(slices.Clone(storage), c.hasVoted.Has)
-		witness.Replication{
-			Nodes: remaining, Preferred: remaining, IsSufficient: c.hasCertificate,
-			StoreAt: func(ctx context.Context, node roster.NodeID) error {
-				_, err := c.requestVote(ctx, node)
-				return err
-			},
-		}.Run(ctx)
+	if requests.Run(ctx); c.isComplete {
+		return nil
 	}
-	if err == nil && !c.isComplete {
-		err = cmp.Or(network.CheckCount(roster.RoleStorage, network.Quorum(), c.hasVoted.Has), errors.New("too many votes are invalid"))
-	}
-	if err != nil && c.refusal != nil {
+	err := cmp.Or(network.CheckCount(roster.RoleStorage, network.Quorum(), c.hasVoted.Has), errors.New("too many votes are invalid"))
+	if c.refusal != nil {
 		err = fmt.Errorf("%w; %w", err, c.refusal)
 	}
 	return err
@@ -172,39 +167,37 @@ func (c *collection) hasCertificate(roster.NodeSet) bool {
 	return c.isComplete
 }
 
-// requestVote returns the incarnation of node. After a refusal it copies the state that explains it, for the next round.
-func (c *collection) requestVote(ctx context.Context, node roster.NodeID) (incarnation uint64, _ error) {
-	reply, err := c.sendRequest(ctx, node, c.payload)
+// requestVote returns nil once node has voted, or has stored the promise if it is a relay. After a refusal it copies the state that explains it, for the next round.
+func (c *collection) requestVote(ctx context.Context, node roster.NodeID) error {
+	reply, err := c.sendRequest(ctx, node, kindVote, c.serveVote, c.payload)
 	if transport.HasCode(err, codeUnknownProposal) {
-		reply, err = c.sendRequest(ctx, node, c.payloadWithProposal)
+		reply, err = c.sendRequest(ctx, node, kindVote, c.serveVote, c.payloadWithProposal)
 	}
 	if transport.HasCode(err, codeOutdated) {
 		_ = c.CopyState(ctx, node, false)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if err != nil {
-		if errors.As(err, new(*transport.RemoteError)) {
-			c.refusal = fmt.Errorf("%s answers: %w", node, err)
-		}
-		return 0, err
+	if errors.As(err, new(*transport.RemoteError)) {
+		c.refusal = fmt.Errorf("%s answers: %w", node, err)
 	}
-	reader := wire.NewReader(reply)
-	var vote header.Vote
-	if incarnation = reader.ReadUint64(); node.Role != roster.RoleStorage {
-		return incarnation, reader.Finish()
+	if err != nil || node.Role != roster.RoleStorage || c.isComplete || c.hasVoted[node] {
+		return err
 	}
-	if reader.ReadInto(vote[:]); reader.Finish() != nil || c.isComplete || c.hasVoted[node] {
-		return incarnation, reader.Finish()
+	if len(reply) != header.VoteSize {
+		err = fmt.Errorf("%s has not found the promise on a witness quorum", node)
+		c.refusal = cmp.Or(c.refusal, err)
+		return err
 	}
 	c.hasVoted[node] = true
-	c.isComplete, err = c.addVote(node.Index, vote)
-	return incarnation, err
+	c.isComplete, err = c.addVote(node.Index, header.Vote(reply))
+	return err
 }
 
-func (c *collection) sendRequest(ctx context.Context, node roster.NodeID, payload []byte) ([]byte, error) {
-	if node == c.runtime.Self {
-		return c.serveVote(ctx, node, payload)
+// sendRequest calls handler, which serves kind, if node is this server.
+func (s *Server) sendRequest(ctx context.Context, node roster.NodeID, kind transport.Kind, handler transport.RequestHandler, payload []byte) ([]byte, error) {
+	if node == s.runtime.Self {
+		return handler(ctx, node, payload)
 	}
-	return c.runtime.Mesh.Request(ctx, node, kindVote, payload, maxVoteReplySize)
+	return s.runtime.Mesh.Request(ctx, node, kind, payload, header.VoteSize)
 }

@@ -2,14 +2,22 @@ package agreement
 
 import (
 	"context"
+	"sync"
+	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/witness"
 )
 
-// CertifyLinkWithoutWitnesses is a malicious coordinator. It asks only the first quorum of storage nodes, and does not spread the link.
-func (s *Server) CertifyLinkWithoutWitnesses(ctx context.Context, proposal *epoch.Proposal, firstHeight uint64) (link *epoch.Link, _ error) {
+// CertifyHiddenLink is a malicious coordinator. It asks only nodes, and does not spread the link. It returns nil if a phase gets no certificate.
+func (s *Server) CertifyHiddenLink(ctx context.Context, proposal *epoch.Proposal, firstHeight uint64, nodes []roster.NodeID) (link *epoch.Link) {
+	var confirmations sync.WaitGroup
+	defer confirmations.Wait()
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	confirmations.Go(func() { s.confirmPromises(ctx) })
 	network := s.runtime.Network
 	next := request{statement: statement{phaseEndorse, ballot{proposalHash: proposal.Hash()}}}
 	for link == nil {
@@ -22,14 +30,12 @@ func (s *Server) CertifyLinkWithoutWitnesses(ctx context.Context, proposal *epoc
 			} else {
 				result.certificate, err = statementVotes.Add(storageIndex, vote)
 			}
-			return false, err
+			return link != nil || result.certificate != nil, err
 		}
-		for _, node := range network.ListNodes(roster.RoleStorage)[:network.Quorum()] {
-			if _, err := c.requestVote(ctx, node); err != nil {
-				return nil, err
-			}
+		if (witness.Replication{Nodes: nodes, Preferred: nodes, StoreAt: c.requestVote, IsSufficient: c.hasCertificate}).Run(ctx); !c.isComplete {
+			return nil
 		}
 		next = request{statement{next.phase + 1, ballot{1, proposal.Hash(), firstHeight}}, result}
 	}
-	return link, nil
+	return link
 }

@@ -14,8 +14,11 @@ import (
 
 // The requests between the servers of an epoch.
 const (
+	// The reply to kindVote is a vote. It is empty from a relay, and while a promise is not confirmed.
 	kindVote      transport.Kind = 123
 	kindGetReport transport.Kind = 124
+	// The reply to kindConfirm is the server's incarnation.
+	kindConfirm transport.Kind = 125
 )
 
 // The error codes of kindVote.
@@ -34,8 +37,6 @@ const (
 	maxCertifiedSize = statementSize + 4 + header.MaxCertificateSize
 	maxRequestSize   = 1 + statementSize + maxCertifiedSize + 4 + epoch.MaxLinkSize
 	maxReportSize    = 1 + 1 + maxCertifiedSize + 8 + 8 + 4 + epoch.MaxLinkSize
-	// A reply to kindVote is the server's incarnation, and the vote if it is a storage node.
-	maxVoteReplySize = 8 + header.VoteSize
 	// A request of kindGetReport is the version, a flag and the hash of the caller's proposal.
 	reportRequestSize = 1 + 1 + 32
 )

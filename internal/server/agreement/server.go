@@ -2,7 +2,6 @@ package agreement
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -52,6 +51,8 @@ type Server struct {
 	roundLimits []*rate.Limiter // by the coordinator's index
 	// submitted starts a round at once. progressed postpones this node's next one.
 	submitted, progressed chan struct{}
+	// promised starts the check of confirmation.
+	promised chan struct{}
 
 	// checkMutex lets concurrent requests for one proposal share its check.
 	checkMutex sync.Mutex
@@ -63,12 +64,14 @@ type Server struct {
 	state state
 	// proposal is that of state.best, and endorsed the latest one that this process has found valid. Either may be nil.
 	proposal, endorsed *epoch.Proposal
+	confirmation       confirmation
 }
 
 // NewServer loads the state and registers its handlers on runtime.Mesh.
 func NewServer(runtime *service.Runtime, ledger Ledger) (*Server, error) {
 	s := &Server{
 		runtime: runtime, ledger: ledger, incarnation: rand.Uint64(), submitted: make(chan struct{}, 1), progressed: make(chan struct{}, 1),
+		promised: make(chan struct{}, 1),
 	}
 	storageCount := len(runtime.Network.Storage)
 	for range storageCount {
@@ -79,6 +82,7 @@ func NewServer(runtime *service.Runtime, ledger Ledger) (*Server, error) {
 	}
 	runtime.Mesh.HandleRequest(kindVote, transport.RequestOptions{MaxSize: maxRequestSize}, s.serveVote)
 	runtime.Mesh.HandleRequest(kindGetReport, transport.RequestOptions{MaxSize: reportRequestSize}, s.serveReport)
+	runtime.Mesh.HandleRequest(kindConfirm, transport.RequestOptions{MaxSize: 1 + statementSize}, s.serveConfirmation)
 	promauto.With(runtime.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "dasnet_transition_pending", Help: "1 from the endorsement of a proposal until the link is known, otherwise 0.",
 	}, s.getPendingMetric)
@@ -246,9 +250,8 @@ func (s *Server) serveVote(_ context.Context, from roster.NodeID, payload []byte
 	if err != nil {
 		return nil, err
 	}
-	reply := binary.BigEndian.AppendUint64(nil, s.incarnation)
-	if s.runtime.Self.Role != roster.RoleStorage {
-		return reply, nil
+	if s.runtime.Self.Role != roster.RoleStorage || r.phase.isPromise() && !s.requestConfirmation(r.statement) {
+		return nil, nil
 	}
 	var vote header.Vote
 	if r.phase == phaseSign {
@@ -256,7 +259,7 @@ func (s *Server) serveVote(_ context.Context, from roster.NodeID, payload []byte
 	} else {
 		vote = header.SignStatement(s.runtime.Key, r.encodePreimage(s.runtime.Network))
 	}
-	return append(reply, vote[:]...), nil
+	return vote[:], nil
 }
 
 // storePromise returns the proposal of r once r is granted and durable.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/epoch/epochtest"
@@ -115,6 +116,29 @@ func TestPromisesSurviveARestart(t *testing.T) {
 		f.expectResult(coordinator, f.newPreparation(2, first.firstHeight+1), "locked in round 1")
 		if _, isDecided := f.server.GetSuccessor(); isDecided || f.server.Admits(first.firstHeight) || !f.server.Admits(first.firstHeight-1) {
 			t.Errorf("the fence is not at height %d, or the server denies a link", first.firstHeight)
+		}
+	})
+}
+
+func TestPromiseGetsNoVoteWithoutAWitnessQuorum(t *testing.T) {
+	runServerTest(t, func(t *testing.T, f *fixture) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		go f.server.confirmPromises(ctx)
+		preparation := f.newPreparation(1, highestHeight+leadHeights)
+		for _, r := range []request{preparation, {statement{phaseCommit, preparation.ballot}, f.certify(preparation.statement)}} {
+			if _, err := f.server.serveConfirmation(ctx, coordinator, r.appendTo([]byte{formatVersion})); err == nil {
+				t.Errorf("phase %d is confirmed before its request", r.phase)
+			}
+			for range 2 {
+				if vote, err := f.server.serveVote(ctx, coordinator, encodeRequest(r, f.proposal)); err != nil || len(vote) > 0 {
+					t.Errorf("phase %d gets a vote of %d bytes and the error %v", r.phase, len(vote), err)
+				}
+				time.Sleep(phaseTimeout + time.Second)
+			}
+			if _, err := f.server.serveConfirmation(ctx, coordinator, r.appendTo([]byte{formatVersion})); err != nil {
+				t.Errorf("phase %d is not confirmed: %v", r.phase, err)
+			}
 		}
 	})
 }

@@ -119,6 +119,17 @@ func (s state) lowerFence(height uint64) state {
 	return s
 }
 
+// isPromise reports whether a vote of phase p binds the voter's later votes.
+func (p phase) isPromise() bool { return p == phasePrepare || p == phaseCommit }
+
+// holds reports whether s has granted promise, or would grant it without a change.
+func (s state) holds(promise statement) bool {
+	if promise.phase == phasePrepare {
+		return promise.round > 0 && promise.ballot == s.granted
+	}
+	return promise.phase == phaseCommit && s.best.phase >= phasePrepare && promise.ballot == s.best.ballot && promise.round >= s.round
+}
+
 // admits reports whether the server may cast a first vote for a block at height.
 func (s state) admits(height uint64) bool { return s.fence == 0 || height < s.fence }
 
