@@ -29,7 +29,7 @@ lists the built-in scenarios.`,
 	flags.register(command)
 	command.Flags().StringVar(&config.Directory, "data-dir", "", "keep keys, data, logs and the history in `DIR`, and resume a network that it holds (default: a temporary directory)")
 	registerReportFlags(command, &config.ReportPaths)
-	command.AddCommand(newScenariosCommand(), newSuiteCommand(), newPlanCommand(), newHostCommand(), newScenarioServerCommand())
+	command.AddCommand(newScenariosCommand(), newSuiteCommand(), newPlanCommand(), newHostCommand(), newScenarioServerCommand(), newScenarioGatewayCommand())
 	return command
 }
 
@@ -63,6 +63,7 @@ func (f *requestFlags) register(command *cobra.Command) {
 	flags.IntVar(&network.RelayCount, "relays", network.RelayCount, "`NUMBER` of relays")
 	flags.IntVar(&network.LightCount, "light", network.LightCount, "`NUMBER` of light nodes")
 	flags.IntVar(&network.StandbyCount, "standbys", 0, "`NUMBER` of standby producers")
+	flags.IntVar(&network.GatewayCount, "gateways", 0, "`NUMBER` of gateways")
 	flags.Var(&network.BlockSize, "block-size", "`SIZE` of each block")
 	flags.Var(&network.Interval, "interval", "time between blocks")
 	flags.Var(&network.Retention, "retention", "time for which nodes keep a block")
@@ -89,6 +90,7 @@ func (f *requestFlags) getRequest(command *cobra.Command) runner.Request {
 		copyChangedFlag(command, "relays", &network.RelayCount, f.network.RelayCount)
 		copyChangedFlag(command, "light", &network.LightCount, f.network.LightCount)
 		copyChangedFlag(command, "standbys", &network.StandbyCount, f.network.StandbyCount)
+		copyChangedFlag(command, "gateways", &network.GatewayCount, f.network.GatewayCount)
 		copyChangedFlag(command, "block-size", &network.BlockSize, f.network.BlockSize)
 		copyChangedFlag(command, "interval", &network.Interval, f.network.Interval)
 		copyChangedFlag(command, "retention", &network.Retention, f.network.Retention)

@@ -7,10 +7,28 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/tomlfile"
 	"github.com/baltra/dasnet/internal/node/gateway"
+	"github.com/baltra/dasnet/internal/server/service"
 )
 
+// gatewayFlags holds the flags that "gateway" and "devnet gateway" share.
+type gatewayFlags struct {
+	nodeFlags
+	profiling bool
+}
+
+func (f *gatewayFlags) register(command *cobra.Command) {
+	f.registerWithoutDataDirectory(command)
+	command.Flags().BoolVar(&f.profiling, "pprof", false, "serve unauthenticated profiles at /debug/pprof/ on the HTTP address")
+}
+
+func (f *gatewayFlags) loadConfig() (service.Config, error) {
+	config, err := f.nodeFlags.loadConfig()
+	config.Profiling = f.profiling
+	return config, err
+}
+
 func newGatewayCommand() *cobra.Command {
-	var flags nodeFlags
+	var flags gatewayFlags
 	var options gateway.Options
 	var location archiveFlags
 	var forwardedLayers []string
@@ -42,7 +60,7 @@ func newGatewayCommand() *cobra.Command {
 			return gateway.Run(command.Context(), config, options)
 		},
 	}
-	flags.registerWithoutDataDirectory(command)
+	flags.register(command)
 	registerLegacyCommitmentsFlag(command, &options.LegacyCommitmentsFile)
 	location.register(command, "that receives every block and supplies it after retention")
 	command.Flags().Var((*heightFlag)(&options.IgnoreLostBelow), "archive-ignore-lost-below",

@@ -81,6 +81,16 @@ func (c *ChainFetcher) Close() {
 	}
 }
 
+// CountReceivedBytes returns the bytes that the anonymous connections have received.
+func (c *ChainFetcher) CountReceivedBytes() (byteCount uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, reader := range c.readers {
+		byteCount += reader.CountReceivedBytes()
+	}
+	return byteCount
+}
+
 // GetFetcher returns the Fetcher of network, which is an epoch of c.Chain. After a member has moved it
 // returns a new one, because the old one remembers the failures at the previous address.
 func (c *ChainFetcher) GetFetcher(network *roster.Network) *Fetcher {

@@ -4,6 +4,7 @@
 # Usage: plan.sh PLAN_DIRECTORY SCENARIO PRODUCER READER STORAGE RELAYS LIGHT [FLAG...]
 #
 # The last five are the machines of each role: addresses or ranges such as 'host{2..65}', separated by commas.
+# GATEWAYS and FOLLOWERS optionally list the machines of the gateways, and of their followers if those run elsewhere.
 # FLAGs go to "dasnet devnet plan". DASNET names the program, and BASE_PORT the first port of each machine.
 set -euo pipefail
 
@@ -15,7 +16,8 @@ plan_directory=$1 scenario=$2
 shift 2
 
 hosts="base_port = ${BASE_PORT:-12000}"$'\nhost = [\n'
-for role in producer reader storage relay light; do
+add_hosts() {
+  local role=$2 addresses address
   if [[ ! $1 =~ ^[A-Za-z0-9._{},-]+$ ]]; then
     echo "invalid $role addresses '$1', expected names or ranges separated by commas" >&2
     exit 2
@@ -24,8 +26,13 @@ for role in producer reader storage relay light; do
   for address in "${addresses[@]}"; do
     hosts+="  { name = \"$address\", roles = [\"$role\"] },"$'\n'
   done
+}
+for role in producer reader storage relay light; do
+  add_hosts "$1" "$role"
   shift
 done
+[[ -z ${GATEWAYS:-} ]] || add_hosts "$GATEWAYS" gateway
+[[ -z ${FOLLOWERS:-} ]] || add_hosts "$FOLLOWERS" follower
 
 mkdir -p "$plan_directory"
 echo "$hosts]" > "$plan_directory/hosts.toml"

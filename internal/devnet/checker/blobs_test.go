@@ -61,6 +61,7 @@ var tenantMutations = map[history.Check][]mutation{
 		{"failed read", "failed: unavailable", editTenantRun(func(r *tenantRun) { r.reads[2].Error = "unavailable" })},
 		{"reordered", "submitted after its receipt", editTenantRun(func(r *tenantRun) { r.submissions[0].Started = r.submissions[1].Time + 1 })},
 	},
+	history.CheckFollowers: followerMutations,
 	history.CheckFairness: {
 		{"skipped twice", "waited for 2 blocks", editTenantRun(func(r *tenantRun) { r.submissions[3].Uploaded = r.Blocks[0].Scheduled })},
 		{"refused without a quota", "a has no quota", editTenantRun(func(r *tenantRun) { r.load.Tenants[0].BytesPerSecond = 0 })},
@@ -78,7 +79,10 @@ func init() { maps.Copy(mutations, tenantMutations) }
 
 func TestCorrectTenantRunPassesItsChecks(t *testing.T) {
 	f := new(fixture)
-	editTenantRun(func(r *tenantRun) { r.Run.Required = slices.Collect(maps.Keys(tenantMutations)) })(f)
+	editTenantRun(func(r *tenantRun) {
+		r.Run.Required = slices.Collect(maps.Keys(tenantMutations))
+		r.addFollowers(func([]history.Deliveries) {})
+	})(f)
 	if violations := Check(f.Load(t)).Violations; len(violations) > 0 {
 		t.Errorf("violations are %q, expected none", violations)
 	}

@@ -45,6 +45,7 @@ var definitions = []definition{
 	{history.CheckBlobs, checkBlobs, hasTenants},
 	{history.CheckFairness, checkFairness, hasTenants},
 	{history.CheckWalletCost, checkWalletCost, hasTenants},
+	{history.CheckFollowers, checkFollowers, hasFollowers},
 	{history.CheckCounts, checkCounts, hasCountLimit},
 	{history.CheckCatchUp, checkCatchUp, hasCatchUpLimit},
 	{history.CheckMemory, checkMemory, hasMemoryLimit},

@@ -66,6 +66,8 @@ var eventTypes = []reflect.Type{
 	reflect.TypeFor[Proposal](),
 	reflect.TypeFor[ServerChain](),
 	reflect.TypeFor[HeaderEpoch](),
+	reflect.TypeFor[FollowerGroup](),
+	reflect.TypeFor[Deliveries](),
 }
 
 // appendJSONRecord encodes any event but a VerdictBatch, with now as its

@@ -61,9 +61,10 @@ const (
 	RoleStorage  = "storage"
 	RoleRelay    = "relay"
 	RoleSwarm    = "swarm"
+	RoleGateway  = "gateway"
 )
 
-// Node names a server or a swarm. The name survives restarts.
+// Node names a server, a swarm or a gateway. The name survives restarts.
 type Node struct {
 	Role  string `json:"role"`
 	Index int    `json:"index"`

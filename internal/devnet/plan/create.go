@@ -66,8 +66,8 @@ func (plan *Plan) assignNodes(specs []HostSpec) error {
 	for index, spec := range specs {
 		maxOpenFiles := cmp.Or(spec.MaxOpenFiles, localLimit)
 		plan.Hosts[index] = Host{Name: spec.Name, Address: spec.Address, MaxOpenFiles: maxOpenFiles}
-		for _, role := range append([]scenario.Role{RoleReader}, scenario.Roles...) {
-			if len(spec.Roles) == 0 || slices.Contains(spec.Roles, role) {
+		for _, role := range hostRoles {
+			if len(spec.Roles) == 0 && role != RoleFollower || slices.Contains(spec.Roles, role) {
 				candidates[role] = append(candidates[role], &plan.Hosts[index])
 			}
 		}
@@ -90,7 +90,9 @@ func (plan *Plan) assignNodes(specs []HostSpec) error {
 		}
 	}
 	producerHost := candidates[scenario.RoleProducer][0]
-	plan.ProducerHost, plan.ReaderHost = producerHost.Name, append(candidates[RoleReader], producerHost)[0].Name
+	readerHost := append(candidates[RoleReader], producerHost)[0]
+	plan.ProducerHost, plan.ReaderHost = producerHost.Name, readerHost.Name
+	plan.assignGateways(candidates[scenario.RoleGateway], candidates[RoleFollower], readerHost)
 	return nil
 }
 
@@ -122,6 +124,9 @@ func (host *Host) assignPorts(nextPort PortSource) (err error) {
 	}
 	for index := range host.Swarms {
 		ports = append(ports, &host.Swarms[index].HTTPPort)
+	}
+	for index := range host.Gateways {
+		ports = append(ports, &host.Gateways[index].HTTPPort)
 	}
 	for _, port := range ports {
 		if *port, err = nextPort(host.Address); err != nil {

@@ -22,6 +22,7 @@ const (
 )
 
 var (
+	hostRoles = append([]scenario.Role{RoleReader, scenario.RoleGateway, RoleFollower}, scenario.Roles...)
 	// rangePattern matches a name such as "storage{1..200}.example.org".
 	rangePattern = regexp.MustCompile(`^(.*)\{(\d{1,9})\.\.(\d{1,9})\}(.*)$`)
 	namePattern  = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
@@ -76,8 +77,8 @@ func ParseHosts(content []byte) (*HostsFile, error) {
 
 func (spec HostSpec) expand(limit int) ([]HostSpec, error) {
 	for _, role := range spec.Roles {
-		if role != RoleReader && !slices.Contains(scenario.Roles, role) {
-			return nil, fmt.Errorf("unknown role %q, expected %s or one of %v", role, RoleReader, scenario.Roles)
+		if !slices.Contains(hostRoles, role) {
+			return nil, fmt.Errorf("unknown role %q, expected one of %v", role, hostRoles)
 		}
 	}
 	match := rangePattern.FindStringSubmatch(spec.Name)

@@ -68,9 +68,10 @@ type Host struct {
 	// MaxOpenFiles is the limit per process for which the swarms were sized.
 	MaxOpenFiles int `json:"max_open_files,omitempty"`
 	// StatusPort serves the host runner's read-only routes.
-	StatusPort int      `json:"status_port"`
-	Servers    []Server `json:"servers,omitempty"`
-	Swarms     []Swarm  `json:"swarms,omitempty"`
+	StatusPort int       `json:"status_port"`
+	Servers    []Server  `json:"servers,omitempty"`
+	Swarms     []Swarm   `json:"swarms,omitempty"`
+	Gateways   []Gateway `json:"gateways,omitempty"`
 }
 
 // IsLoopback reports whether only this machine can reach the host's address.

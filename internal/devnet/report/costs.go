@@ -10,7 +10,7 @@ import (
 // roleLight is the report's name for the role of swarm processes.
 const roleLight = "light"
 
-var reportedRoles = []string{history.RoleProducer, history.RoleStorage, history.RoleRelay, roleLight}
+var reportedRoles = []string{history.RoleProducer, history.RoleStorage, history.RoleRelay, roleLight, history.RoleGateway}
 
 // LightCost is the mean cost to a light node of one block that it reported available.
 type LightCost struct {

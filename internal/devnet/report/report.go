@@ -4,6 +4,7 @@ package report
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/baltra/dasnet/internal/devnet/history"
 )
@@ -31,6 +32,7 @@ type Report struct {
 	Rejections  Distribution `json:"rejections"`
 	Reads       Distribution `json:"reads"` // a failed read is infinite
 	FailedReads int          `json:"failed_reads"`
+	Followers   *Followers   `json:"followers,omitempty"`
 	CatchUp     CatchUp      `json:"catch_up"`
 	Stages      []Stage      `json:"stages"`
 	Hops        []Hop        `json:"hops"`
@@ -134,8 +136,11 @@ func Build(recorded *history.History, tally *Tally) *Report {
 	result.addLightCosts(history.Select[history.LightBytes](recorded), load)
 	resources := history.Select[history.ResourceSample](recorded)
 	for _, role := range reportedRoles {
-		result.addRoleCosts(role, resources, load)
+		if role != history.RoleGateway || slices.ContainsFunc(resources, func(sample history.ResourceSample) bool { return sample.Node.Role == role }) {
+			result.addRoleCosts(role, resources, load)
+		}
 	}
+	result.addFollowers(recorded, observations)
 	faults := history.Select[history.Fault](recorded)
 	result.RelayCPU = measureRelayCPU(resources, faults, load, result.Run.Interval)
 	result.addHops(history.Select[history.Hop](recorded), observations)

@@ -108,6 +108,7 @@ func (r *Report) writeMeasurements(table io.Writer) {
 			fmt.Fprintf(table, "%s\t%s (%d measured)\n", row.name, row.Distribution, row.Count)
 		}
 	}
+	r.Followers.writeRows(table)
 	for _, fault := range r.RelayCPU.Faults {
 		fmt.Fprintf(table, "relay CPU\t%.1f s in the %s after %s %s at %s: %.2f x the fault-free %.1f s\n",
 			fault.Seconds, FaultWindow, fault.Action, fault.Group, fault.At, fault.Ratio, r.RelayCPU.FaultFreeSeconds)

@@ -53,6 +53,9 @@ func (r *runner) createNodes() error {
 		n.state.Running, n.swarm = true, &swarm
 		r.swarms = append(r.swarms, n)
 	}
+	for _, gateway := range r.host.Gateways {
+		r.gateways = append(r.gateways, r.newGatewayNode(executable, gateway))
+	}
 	return os.MkdirAll(filepath.Join(r.DataDirectory, "logs"), 0o700)
 }
 
@@ -83,6 +86,8 @@ func computeProcessorCount(host plan.Host, role string, coreCount int) int {
 	case history.RoleSwarm:
 		// With one thread each, the swarms that must share a core would finish a block last while other cores idle.
 		return min(coreCount, max(2, 2*coreCount/len(host.Swarms)))
+	case history.RoleGateway:
+		return min(coreCount, max(2, 2*coreCount/len(host.Gateways)))
 	}
 	return min(coreCount, max(1, 2*coreCount/len(host.Servers)))
 }
@@ -111,7 +116,7 @@ func (r *runner) listServerArguments(server plan.Server, n *node) []string {
 	return arguments
 }
 
-func (r *runner) listNodes() []*node { return slices.Concat(r.servers, r.swarms) }
+func (r *runner) listNodes() []*node { return slices.Concat(r.servers, r.swarms, r.gateways) }
 
 func (r *runner) writeNodesFile() error {
 	r.isNodesFileStale.Store(false)

@@ -113,7 +113,7 @@ func (r *runner) sampleCosts(ctx context.Context, isBoundary bool) {
 			r.recorder.Record(event)
 		}
 		n.recordEvents(sampled.PID(), families)
-		if n.swarm == nil {
+		if slices.Contains(r.servers, n) {
 			n.recordTrace(ctx, sampled)
 		}
 	})

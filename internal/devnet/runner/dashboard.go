@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/term"
@@ -72,7 +73,7 @@ func (r *runner) refreshTraces(ctx context.Context) {
 
 func (r *runner) newDashboard() *dashboard.Handler {
 	var nodes []dashboard.Node
-	for _, n := range r.listNodes() {
+	for _, n := range slices.Concat(r.servers, r.swarms) {
 		isMalicious := r.timeline.IsMalicious(scenario.Node{Role: scenario.Role(n.Role), Index: n.Index})
 		nodes = append(nodes, dashboard.Node{Role: n.Role, Index: n.Index, HTTP: n.HTTP, Colluding: isMalicious})
 	}

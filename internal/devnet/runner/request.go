@@ -17,7 +17,7 @@ import (
 	"github.com/baltra/dasnet/internal/server/service"
 )
 
-var environmentPattern = regexp.MustCompile(`^(producer|storage|relay|swarm):(\w+=.*)$`)
+var environmentPattern = regexp.MustCompile(`^(producer|storage|relay|swarm|gateway):(\w+=.*)$`)
 
 // Request is what a user asks a devnet to run.
 type Request struct {
@@ -92,7 +92,7 @@ func (request Request) parseSettings(source *scenario.Scenario) (plan.Settings, 
 	for _, entry := range slices.Concat(source.Environment, request.Environment) {
 		match := environmentPattern.FindStringSubmatch(entry)
 		if match == nil {
-			return settings, fmt.Errorf("invalid environment entry %q, expected ROLE:NAME=value with the role producer, storage, relay or swarm", entry)
+			return settings, fmt.Errorf("invalid environment entry %q, expected ROLE:NAME=value with the role producer, storage, relay, swarm or gateway", entry)
 		}
 		settings.Environment[match[1]] = append(settings.Environment[match[1]], match[2])
 	}

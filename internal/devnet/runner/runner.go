@@ -48,6 +48,7 @@ type runner struct {
 	group    *process.Group
 	servers  []*node
 	swarms   []*node
+	gateways []*node
 	// maxClientCount is the --max-clients of this host's relays, or 0 for their default.
 	maxClientCount int
 	// slowdown is the factor of scaled throttles on this machine.

@@ -50,6 +50,9 @@ func (r *runner) startNetwork(ctx context.Context) error {
 	if err := r.startNodes(ctx, r.swarms, "swarms"); err != nil {
 		return err
 	}
+	if err := r.startNodes(ctx, r.gateways, "gateways"); err != nil {
+		return err
+	}
 	r.recordReadiness(ctx)
 	if isScheduled && !r.Start.WaitUntil(ctx, baselineOffset) {
 		return errStartupInterrupted
@@ -69,6 +72,9 @@ func (r *runner) startNetwork(ctx context.Context) error {
 	r.console.Printf("ready: network file %s, producer http://%s", r.Plan.GetNetworkPath(), r.findProducer().HTTP)
 	for _, standby := range r.listStandbys()[:r.timeline.Network.StandbyCount] { // The others belong to later epochs.
 		r.console.Printf("standby producer http://%s", standby.HTTP)
+	}
+	for _, gateway := range r.gateways {
+		r.console.Printf("gateway http://%s", gateway.HTTP)
 	}
 	return nil
 }
@@ -141,5 +147,6 @@ func (n *node) isReady(ctx context.Context) bool {
 // stopNodes stops the swarms first, so that light nodes do not fail over.
 func (r *runner) stopNodes() {
 	forEach(r.swarms, len(r.swarms), (*node).terminateProcess)
+	forEach(r.gateways, len(r.gateways), (*node).terminateProcess)
 	forEach(r.servers, len(r.servers), (*node).terminateProcess)
 }

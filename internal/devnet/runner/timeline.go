@@ -30,6 +30,7 @@ func (r *runner) runTimeline(ctx context.Context) {
 
 	var measurements sync.WaitGroup
 	measurements.Go(func() { r.captureProfiles(ctx) })
+	measurements.Go(func() { r.runFollowers(ctx) })
 	if r.isReaderHost() {
 		measurements.Go(func() { r.runReads(ctx) })
 	}

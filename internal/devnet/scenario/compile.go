@@ -66,6 +66,9 @@ func (scenario *Scenario) Compile(blockSeed string) (*Timeline, error) {
 	if err := addTables("reader", scenario.Readers, timeline.addReads); err != nil {
 		return nil, err
 	}
+	if err := addTables("follower", scenario.Followers, timeline.addFollowers); err != nil {
+		return nil, err
+	}
 	if producers, _ := timeline.resolveGroups("producer"); timeline.Network.StandbyCount+len(timeline.Tenants) > 0 && slices.ContainsFunc(producers.ListNodes(), timeline.IsMalicious) {
 		return nil, errors.New("a scenario with a malicious producer cannot have standbys or tenants")
 	}
@@ -84,7 +87,7 @@ func addTables[Spec any](tableName string, specs []Spec, add func(Spec) error) e
 }
 
 func (scenario *Scenario) validateSettings() error {
-	processRoles := []string{history.RoleProducer, history.RoleStorage, history.RoleRelay, history.RoleSwarm}
+	processRoles := []string{history.RoleProducer, history.RoleStorage, history.RoleRelay, history.RoleSwarm, history.RoleGateway}
 	for role := range scenario.Limits.Resident {
 		if !slices.Contains(processRoles, role) {
 			return fmt.Errorf("unknown role %q in limits.resident, expected one of %v", role, processRoles)
@@ -96,6 +99,7 @@ func (scenario *Scenario) validateSettings() error {
 		checkRange("storage", network.StorageCount, minServerCount, maxServerCount),
 		checkRange("relays", network.RelayCount, minServerCount, maxServerCount),
 		checkRange("light", network.LightCount, 0, maxLightCount),
+		checkRange("gateways", network.GatewayCount, 0, maxGatewayCount),
 		checkRange("max_clients", scenario.MaxClientCount, 0, maxLightCount),
 		checkRange("block size", network.BlockSize, 1, maxBlockSize),
 		checkRange("interval", network.Interval, Duration(time.Millisecond), maxDuration),

@@ -46,6 +46,7 @@ type Scenario struct {
 	Transitions []TransitionSpec `toml:"transition"`
 	Events      []EventSpec      `toml:"event"`
 	Readers     []ReaderSpec     `toml:"reader"`
+	Followers   []FollowerSpec   `toml:"follower"`
 	Tenants     []Tenant         `toml:"tenant"`
 	Periods     []Period         `toml:"period"`
 	// TenantIntervalCount is the number of intervals for which the tenants submit, unless there are Periods.
@@ -59,6 +60,7 @@ type Network struct {
 	StorageCount int      `toml:"storage" json:"storage"`
 	RelayCount   int      `toml:"relays" json:"relays"`
 	LightCount   int      `toml:"light" json:"light"`
+	GatewayCount int      `toml:"gateways" json:"gateways,omitempty"`
 	BlockSize    Size     `toml:"block_size" json:"block_size"`
 	Interval     Duration `toml:"interval" json:"interval"`
 	Retention    Duration `toml:"retention" json:"retention"`
@@ -216,6 +218,7 @@ func (scenario *Scenario) Extend(content []byte) (*Scenario, error) {
 	parsed := new(*scenario)
 	parsed.Name, parsed.Groups, parsed.Blocks, parsed.Events, parsed.Readers = "", nil, nil, nil, nil
 	parsed.Tenants, parsed.Periods, parsed.Transitions = nil, nil, nil
+	parsed.Followers = nil
 	parsed.Limits.VerdictP99 = nil // Decoding would write through the pointer into scenario.
 	if err := tomlfile.Decode(content, parsed); err != nil {
 		return nil, err
@@ -225,6 +228,7 @@ func (scenario *Scenario) Extend(content []byte) (*Scenario, error) {
 	parsed.Events, parsed.Readers = slices.Concat(scenario.Events, parsed.Events), slices.Concat(scenario.Readers, parsed.Readers)
 	parsed.Tenants, parsed.Transitions = slices.Concat(scenario.Tenants, parsed.Tenants), slices.Concat(scenario.Transitions, parsed.Transitions)
 	parsed.Periods = slices.Concat(scenario.Periods, parsed.Periods)
+	parsed.Followers = slices.Concat(scenario.Followers, parsed.Followers)
 	if parsed.Version != FormatVersion {
 		return nil, fmt.Errorf("unsupported scenario version %d, expected %d", parsed.Version, FormatVersion)
 	}

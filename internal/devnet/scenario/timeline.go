@@ -192,6 +192,7 @@ type Timeline struct {
 	Transitions []Transition    `json:"transitions,omitempty"`
 	Events      []Event         `json:"events,omitempty"`
 	Reads       []Read          `json:"reads,omitempty"`
+	Followers   []FollowerGroup `json:"followers,omitempty"`
 	Tenants     []Tenant        `json:"tenants,omitempty"`
 	Periods     []Period        `json:"periods,omitempty"`
 	// TenantIntervalCount is the number of intervals for which Tenants submit.

@@ -50,11 +50,17 @@ func Run(ctx context.Context, config service.Config, options Options) error {
 	}
 	defer server.Close()
 	server.SetLogger(logger)
-	fetcher := retrieval.NewChainFetcher(retrieval.ChainConfig{Chain: epoch.NewTracker(network)})
+	if config.Profiling {
+		server.EnableProfiling()
+	}
+	fetcher := retrieval.NewChainFetcher(retrieval.ChainConfig{Chain: epoch.NewTracker(network), Dial: config.Dial})
 	defer fetcher.Close()
 	server.Metrics.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "dasnet_epoch_latest", Help: "Latest epoch whose link this gateway knows."},
 		func() float64 { return float64(fetcher.Chain.Get().Latest().Epoch) }))
+	server.Metrics.MustRegister(prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Name: "dasnet_mesh_received_bytes_total", Help: "Bytes received on server links."},
+		func() float64 { return float64(fetcher.CountReceivedBytes()) }))
 	handlerConfig := HandlerConfig{
 		Network: network, Fetcher: fetcher, Logger: logger, LegacyCommitmentsFile: options.LegacyCommitmentsFile,
 		RollupRecordFile: options.RollupRecordFile, OtherLayers: options.OtherLayers, rosterCheck: &rosterCheck{fetcher: fetcher},
