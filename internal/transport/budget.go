@@ -6,16 +6,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/baltra/dasnet/internal/base/memorylimit"
-	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 )
 
 const (
-	// maxQueuedBytes bounds the send queues of all links of a Node or Reader. See journal/send-queues.md.
-	maxQueuedBytes = memorylimit.SendQueues
-	// maxProducerQueuedBytes replaces it for the producer, which queues the rows of a whole window. It holds those anyway.
-	maxProducerQueuedBytes = 2 * maxQueuedBytes
-	// reservedQueueBytes is the part of maxQueuedBytes that is divided evenly among the queues to members.
+	// reservedQueueBytes is the part of budget.SendQueues that is divided evenly among the queues to members.
 	reservedQueueBytes = 16 << 20
 	// maxLinkQueuedBytes bounds the two queues of one link, apart from their reserved bytes.
 	maxLinkQueuedBytes = 64 << 20
@@ -32,24 +27,20 @@ type partKey struct {
 }
 
 // sendBudget accounts for the memory of queued frames. A part that is queued on several links counts once.
+// See journal/send-queues.md.
 type sendBudget struct {
 	// reservedSize is the backlog that each queue to a member may have whatever the other queues hold.
 	reservedSize int64
-	maxBytes     int64
+	account      *budget.Account
 
 	mutex           sync.Mutex // taken after sendQueues.mutex
-	usedBytes       int64
 	referenceCounts map[partKey]int
 	links           map[*link]struct{}
 }
 
-func newSendBudget(role roster.Role, memberCount int) *sendBudget {
-	maxBytes := int64(maxQueuedBytes)
-	if role == roster.RoleProducer {
-		maxBytes = maxProducerQueuedBytes
-	}
+func newSendBudget(memberCount int) *sendBudget {
 	return &sendBudget{
-		maxBytes:        maxBytes,
+		account:         budget.NewAccount(budget.SendQueueSize),
 		reservedSize:    int64(reservedQueueBytes / (priorityCount * memberCount)),
 		referenceCounts: make(map[partKey]int),
 		links:           make(map[*link]struct{}),
@@ -73,7 +64,7 @@ func (b *sendBudget) chargeFrame(frame *queuedFrame, isReserved bool) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.addReferencesLocked(frame, 1)
-	isAdmitted := isReserved || b.usedBytes <= b.maxBytes-reservedQueueBytes
+	isAdmitted := isReserved || b.account.GetUsedSize() <= b.account.GetLimit()-reservedQueueBytes
 	if !isAdmitted {
 		b.addReferencesLocked(frame, -1)
 	}
@@ -100,7 +91,7 @@ func (b *sendBudget) addReferencesLocked(frame *queuedFrame, delta int) {
 			changedBytes += len(part)
 		}
 	}
-	b.usedBytes += int64(delta * changedBytes)
+	b.account.AddUsedSize(delta * changedBytes)
 }
 
 // evictLink makes room for a frame of requester, and reports whether it did. It closes the link with the

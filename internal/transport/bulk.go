@@ -6,8 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/baltra/dasnet/internal/base/memorylimit"
 	"github.com/baltra/dasnet/internal/base/wire"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
@@ -16,7 +16,7 @@ import (
 // sender's queue, where high-priority frames overtake it. See journal/control-first.md.
 const (
 	// totalWindowSize is divided among a server's links, down to minWindowSize each.
-	totalWindowSize = memorylimit.ReceiveWindows
+	totalWindowSize = budget.ReceiveWindowSize
 	minWindowSize   = 1 << 20
 
 	// bulkBacklogLimit links with unhandled messages wake another handler, so that few buffers are in use.

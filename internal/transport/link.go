@@ -64,7 +64,7 @@ type counters struct {
 
 // initialize prepares e for the links of a node with role to peerCount members, until ctx ends.
 func (e *endpoint) initialize(ctx context.Context, peerCount int, role roster.Role, totals *counters, countDrop func(reason string)) {
-	e.role, e.counters, e.countDrop, e.budget = role, totals, countDrop, newSendBudget(role, peerCount)
+	e.role, e.counters, e.countDrop, e.budget = role, totals, countDrop, newSendBudget(peerCount)
 	for _, pool := range []*workerPool{&e.writers, &e.bulkHandlers} {
 		pool.goroutines, pool.done, pool.wakeSignal = &e.goroutines, ctx.Done(), make(chan struct{})
 	}

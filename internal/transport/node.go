@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/baltra/dasnet/internal/base/traffic"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
@@ -31,6 +33,8 @@ type Config struct {
 	Logger *slog.Logger
 	// CountDrop, if set, is called for each dropped frame or connection.
 	CountDrop func(reason string)
+	// SendQueues bounds the queued frames. It defaults to the role's whole budget.
+	SendQueues *budget.Account
 }
 
 // Node implements Mesh. It maintains a link to every other roster member and
@@ -85,6 +89,7 @@ func NewNode(config Config) (*Node, error) {
 	}
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	n.endpoint.initialize(n.ctx, countPeers(config.Network), self.Role, &n.port.counters, config.CountDrop)
+	n.endpoint.budget.account = cmp.Or(config.SendQueues, budget.NewAccount(budget.Derive(config.Network, self.Role)[budget.SendQueues]))
 	for _, id := range config.Network.ListNodes(roster.RoleProducer, roster.RoleStorage, roster.RoleRelay) {
 		if id != self {
 			n.peers[id] = &peer{id: id, changeSignal: make(chan struct{}, 1)}

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/baltra/dasnet/internal/base/memorylimit"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 )
 
 // requestLimits bounds the requests of one class of peers.
@@ -26,9 +26,9 @@ type requestLimits struct {
 }
 
 var (
-	memberRequestLimits = requestLimits{handlerCount: 32, pendingCount: 4096, linkPendingCount: 64, replyBytes: memorylimit.MemberReplies, exemptFirstReply: true}
+	memberRequestLimits = requestLimits{handlerCount: 32, pendingCount: 4096, linkPendingCount: 64, replyBytes: budget.MemberReplySize, exemptFirstReply: true}
 	// Every link may have one request in RequestOptions.Wait.
-	anonymousRequestLimits = requestLimits{handlerCount: 4, pendingCount: 512 + maxAnonymousLinks, linkPendingCount: 64, replyBytes: memorylimit.AnonymousReplies}
+	anonymousRequestLimits = requestLimits{handlerCount: 4, pendingCount: 512 + maxAnonymousLinks, linkPendingCount: 64, replyBytes: budget.AnonymousReplySize}
 )
 
 // requestPool is the capacity that the links of one class of peers share.

@@ -17,6 +17,7 @@ import (
 	"github.com/baltra/dasnet/internal/node/producer/blocklog"
 	"github.com/baltra/dasnet/internal/node/producer/packer"
 	"github.com/baltra/dasnet/internal/node/producer/sequencer"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/server/inspection"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/server/transition"
@@ -25,7 +26,7 @@ import (
 // Defaults of Options.
 const (
 	DefaultCertifyTimeout  = 30 * time.Second
-	DefaultMaxPendingBytes = 256 << 20
+	DefaultMaxPendingBytes = budget.PendingSize
 )
 
 // TokenVariable is the environment variable that may hold the bearer token.

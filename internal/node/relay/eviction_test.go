@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/baltra/dasnet/internal/base/memorylimit"
 	"github.com/baltra/dasnet/internal/node/relay"
 	"github.com/baltra/dasnet/internal/node/relay/relaytest"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/transport/lightlink"
 )
@@ -14,7 +14,7 @@ import (
 func TestRelayEvictsConnectionsThatDoNotReadAndServesTheOthers(t *testing.T) {
 	runTestWithRelays(t, func(t *testing.T, c *relaytest.Cluster, relays []*relay.Relay) {
 		// Neither one queue nor their sum reaches the size at which enqueue closes a connection.
-		const stalledCount, queueSize = 28, memorylimit.Outboxes / 32
+		const stalledCount, queueSize = 28, budget.OutboxSize / 32
 		reader := connectRawClient(t, c, 0)
 		circuits := reader.openCircuits(firstSpan, validPath)
 		for range stalledCount {

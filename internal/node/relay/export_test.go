@@ -10,7 +10,7 @@ type Limits = limits
 
 // NewWithLimits is New, with the default limits as modified by modify.
 func NewWithLimits(runtime *service.Runtime, modify func(*Limits)) (*Relay, error) {
-	modified := getDefaultLimits(len(runtime.Network.Relays))
+	modified := getDefaultLimits(runtime.Network)
 	modify(&modified)
 	return newRelay(runtime, modified)
 }

@@ -11,7 +11,6 @@ import (
 	goruntime "runtime"
 	"time"
 
-	"github.com/baltra/dasnet/internal/base/memorylimit"
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/node/relay/catalog"
@@ -23,7 +22,9 @@ import (
 	"github.com/baltra/dasnet/internal/node/relay/peers"
 	"github.com/baltra/dasnet/internal/node/relay/rounds"
 	"github.com/baltra/dasnet/internal/node/relay/upload"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/dispersal"
 	"github.com/baltra/dasnet/internal/server/recovery"
 	"github.com/baltra/dasnet/internal/server/service"
@@ -57,8 +58,9 @@ type limits struct {
 	PendingSize int
 }
 
-func getDefaultLimits(relayCount int) limits {
-	return limits{circuit.GetDefaultLimits(relayCount), history.GetDefaultFetchLimit(relayCount), memorylimit.PendingReplies}
+func getDefaultLimits(network *roster.Network) limits {
+	relayCount, sizes := len(network.Relays), budget.Derive(network, roster.RoleRelay)
+	return limits{circuit.GetDefaultLimits(relayCount, sizes), history.GetDefaultFetchLimit(relayCount), sizes[budget.PendingReplies]}
 }
 
 // Relay is one relay node.
@@ -84,7 +86,7 @@ type Relay struct {
 
 // New opens the relay's data and registers its handlers on runtime.Mesh.
 func New(runtime *service.Runtime) (*Relay, error) {
-	return newRelay(runtime, getDefaultLimits(len(runtime.Network.Relays)))
+	return newRelay(runtime, getDefaultLimits(runtime.Network))
 }
 
 func newRelay(runtime *service.Runtime, limits limits) (*Relay, error) {

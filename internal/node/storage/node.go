@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/custody"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/server/dispersal"
@@ -63,7 +64,6 @@ type node struct {
 	health         *health
 	voter          *voter
 	repairs        *repairQueue
-	writes         writeLimiter
 }
 
 // RunHost runs a storage node in each epoch that lists it, until ctx is cancelled. The caller closes host.
@@ -153,7 +153,7 @@ func (n *node) getCustodySize(blockHeader header.Header) int {
 // marks the disk as failed if it fails or if too many writes are in progress.
 func (n *node) writeDurably(blockHeader header.Header, write func() error) error {
 	startTime := time.Now()
-	if err := n.writes.runWrite(blockHeader.Commitment.BlockLength, write); err != nil {
+	if err := runLimitedWrite(n.runtime.Budgets.Get(budget.ShardWrites), blockHeader.Commitment.BlockLength, write); err != nil {
 		n.health.reportWriteFailure(n.getCustodySize(blockHeader), err)
 		return err
 	}

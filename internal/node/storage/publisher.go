@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
@@ -45,7 +46,7 @@ type publisher struct {
 	running sync.Map
 	appends singleflight.Group
 	// logWrites keeps the writes in progress within one turn of the ring buffer.
-	logWrites writeLimiter
+	logWrites *budget.Account
 }
 
 // publication is a certificate that this node has aggregated, or found in its log.
@@ -66,7 +67,10 @@ func newPublisher(n *node, logPath string) (*publisher, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &publisher{node: n, log: log, startTime: time.Now(), queue: make(chan *publication, len(records)+voting.MaxHeaderCount)}
+	p := &publisher{
+		node: n, log: log, logWrites: budget.NewAccount(logEntryCount), startTime: time.Now(),
+		queue: make(chan *publication, len(records)+voting.MaxHeaderCount),
+	}
 	for _, record := range records {
 		if p.needsPublication(record) && p.verifyRecord(record) == nil {
 			p.queue <- newPublication(record, true)
@@ -250,7 +254,7 @@ func (p *publisher) appendRecord(record ledger.Record) error {
 		p.runtime.CountDrop("invalid_record")
 		return err
 	}
-	if err := p.logWrites.runWrite(maxWritingBytes/logEntryCount, func() error { return p.log.appendEntry(record) }); err != nil {
+	if err := runLimitedWrite(p.logWrites, 1, func() error { return p.log.appendEntry(record) }); err != nil {
 		p.health.reportWriteFailure(logEntrySize, err)
 		return errLogWrite
 	}

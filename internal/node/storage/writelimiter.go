@@ -2,22 +2,16 @@ package storage
 
 import (
 	"fmt"
-	"sync/atomic"
+
+	"github.com/baltra/dasnet/internal/protocol/budget"
 )
 
-// maxWritingBytes bounds the total length of the blocks that are being written.
-const maxWritingBytes = 128 << 20
-
-// writeLimiter bounds memory while the disk stalls, since each write in progress
-// holds its block's extended square. The zero value is ready for concurrent use.
-type writeLimiter struct{ writingBytes atomic.Int64 }
-
-// runWrite calls write, or fails at once if blockLength exceeds the free capacity.
-func (l *writeLimiter) runWrite(blockLength int, write func() error) error {
-	writingBytes := l.writingBytes.Add(int64(blockLength))
-	defer l.writingBytes.Add(-int64(blockLength))
-	if writingBytes > maxWritingBytes {
-		return fmt.Errorf("disk is too slow: %d bytes of blocks await fsync, the limit is %d", writingBytes, maxWritingBytes)
+// runLimitedWrite calls write, or fails at once if size exceeds the free capacity of account. That bounds
+// memory while the disk stalls, since each write of shards holds its block's extended square.
+func runLimitedWrite(account *budget.Account, size int, write func() error) error {
+	if !account.TryAcquire(size) {
+		return fmt.Errorf("disk is too slow: writes of size %d await fsync, the limit is %d", account.GetUsedSize()+size, account.GetLimit())
 	}
+	defer account.Release(size)
 	return write()
 }

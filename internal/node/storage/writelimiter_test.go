@@ -1,14 +1,19 @@
 package storage
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/baltra/dasnet/internal/protocol/budget"
+)
 
 func TestWriteLimiterRefusesWritesOnlyWhileOthersAreStalled(t *testing.T) {
-	var limiter writeLimiter
-	writeOneByte := func() error { return limiter.runWrite(1, func() error { return nil }) }
-	if limiter.runWrite(maxWritingBytes, writeOneByte) == nil {
+	const maxWritingBytes = 1 << 20
+	account := budget.NewAccount(maxWritingBytes)
+	writeOneByte := func() error { return runLimitedWrite(account, 1, func() error { return nil }) }
+	if runLimitedWrite(account, maxWritingBytes, writeOneByte) == nil {
 		t.Error("write above the limit succeeded")
 	}
-	if err := limiter.runWrite(maxWritingBytes-1, writeOneByte); err != nil {
+	if err := runLimitedWrite(account, maxWritingBytes-1, writeOneByte); err != nil {
 		t.Errorf("write at the limit failed: %v", err)
 	}
 }

@@ -14,6 +14,7 @@ type Process struct {
 // Accounts holds one epoch's Account of each Share.
 type Accounts struct {
 	process  *Process
+	epoch    uint32
 	accounts [shareCount]Account
 }
 
@@ -26,14 +27,14 @@ type Account struct {
 }
 
 // NewAccounts returns the Accounts of a process that runs one epoch.
-func NewAccounts(sizes Sizes) *Accounts { return new(Process).OpenAccounts(sizes) }
+func NewAccounts(sizes Sizes) *Accounts { return new(Process).OpenAccounts(0, sizes) }
 
 // NewAccount returns an Account of size bytes that is shared with no other epoch.
 func NewAccount(size int) *Account { return NewAccounts(Sizes{Decoders: size}).Get(Decoders) }
 
 // OpenAccounts returns the empty Accounts of an epoch. The caller must call Close.
-func (p *Process) OpenAccounts(sizes Sizes) *Accounts {
-	opened := &Accounts{process: p}
+func (p *Process) OpenAccounts(epoch uint32, sizes Sizes) *Accounts {
+	opened := &Accounts{process: p, epoch: epoch}
 	for share, size := range sizes {
 		account := &opened.accounts[share]
 		account.owner, account.share, account.size = opened, Share(share), size
@@ -41,7 +42,7 @@ func (p *Process) OpenAccounts(sizes Sizes) *Accounts {
 	return opened
 }
 
-// SetActive names the epoch that carries new blocks, or none with nil. The others
+// SetActive names the epoch that carries new blocks, or none with nil. Earlier epochs
 // together get half of each budget, so that their members cannot exhaust the active epoch's.
 func (p *Process) SetActive(active *Accounts) { p.active.Store(active) }
 
@@ -67,7 +68,7 @@ func (a *Account) GetLimit() int {
 	process := a.owner.process
 	size, othersSize := a.size, process.GetUsedSize(a.share)-a.GetUsedSize()
 	active := process.active.Load()
-	if active == nil || active == a.owner {
+	if active == nil || a.owner.epoch >= active.epoch {
 		return max(0, size-othersSize)
 	}
 	inactiveSize := othersSize - active.Get(a.share).GetUsedSize()

@@ -10,8 +10,8 @@ func TestEpochsTogetherStayWithinEachBudget(t *testing.T) {
 	var process Process
 	random := rand.New(rand.NewPCG(1, 2))
 	var epochs []*Accounts
-	for range 4 {
-		epochs = append(epochs, process.OpenAccounts(Sizes{Uploads: size}))
+	for number := range uint32(4) {
+		epochs = append(epochs, process.OpenAccounts(number, Sizes{Uploads: size}))
 	}
 	for range 10_000 {
 		epoch := epochs[random.IntN(len(epochs))]
@@ -35,10 +35,10 @@ func TestEpochsTogetherStayWithinEachBudget(t *testing.T) {
 	}
 }
 
-func TestInactiveEpochsLeaveHalfOfABudgetToTheActiveOne(t *testing.T) {
+func TestEarlierEpochsLeaveHalfOfABudgetToTheActiveOne(t *testing.T) {
 	var process Process
 	sizes := Sizes{SendQueues: 100}
-	active, first, second := process.OpenAccounts(sizes), process.OpenAccounts(sizes), process.OpenAccounts(sizes)
+	active, first, second := process.OpenAccounts(3, sizes), process.OpenAccounts(1, sizes), process.OpenAccounts(2, sizes)
 	process.SetActive(active)
 	for _, inactive := range []*Accounts{first, second} {
 		for range 100 {

@@ -61,6 +61,21 @@ const (
 	BlockLifetime = 60 * time.Second
 	// pipelineDuration is the time from a block's first row to its certificate that the dispersal window covers.
 	pipelineDuration = 3 * time.Second
+	// maxDispersalWindow is what a relay can decode at once within ResidentLimit.
+	maxDispersalWindow = 4 * largestBlock
+)
+
+// The sizes of the shares that depend on no limit of the network.
+const (
+	SendQueueSize      = 128 * mebibyte
+	ReceiveWindowSize  = 64 * mebibyte
+	MemberReplySize    = 96 * mebibyte
+	AnonymousReplySize = 64 * mebibyte
+	HeldReplySize      = 96 * mebibyte
+	OutboxSize         = 128 * mebibyte
+	// PendingSize holds two of the largest dispersal windows. It also bounds the blocks whose rows the producer holds.
+	PendingSize   = 2 * maxDispersalWindow
+	ExtendingSize = 2 * largestBlock
 )
 
 // Sizes holds the size of each Share, which is 0 if the role does not use it.
@@ -69,10 +84,10 @@ type Sizes [shareCount]int
 // Derive returns the budgets of a process of role.
 func Derive(network *roster.Network, role roster.Role) Sizes {
 	load := GetMaxLoad(network)
-	sizes := Sizes{SendQueues: 128 * mebibyte, ReceiveWindows: 64 * mebibyte, MemberReplies: 96 * mebibyte, AnonymousReplies: 64 * mebibyte}
+	sizes := Sizes{SendQueues: SendQueueSize, ReceiveWindows: ReceiveWindowSize, MemberReplies: MemberReplySize, AnonymousReplies: AnonymousReplySize}
 	if role == roster.RoleProducer {
-		sizes[PendingBlocks] = GetPendingSize(network)
-		sizes[ExtendingBlocks] = 2 * largestBlock
+		sizes[PendingBlocks] = PendingSize
+		sizes[ExtendingBlocks] = ExtendingSize
 		sizes[SendQueues] *= 2 // It queues the rows of a whole window, which it holds anyway.
 		return sizes
 	}
@@ -82,12 +97,13 @@ func Derive(network *roster.Network, role roster.Role) Sizes {
 	// Padding can double a block.
 	sizes[RecentBlocks] = 2 * clamp(load.BurstSize/3*5+load.getSustainedSize(BlockLifetime), 2*largestBlock, 10*largestBlock)
 	sizes[HistoricalBlocks] = largestBlock
-	sizes[ShardWrites] = 4 * largestBlock
+	// Half of it holds the blocks of one epoch's repair and a new one.
+	sizes[ShardWrites] = 8 * largestBlock
 	if role == roster.RoleRelay {
-		sizes[HistoricalBlocks] = 4 * largestBlock
+		sizes[HistoricalBlocks], sizes[ShardWrites] = 4*largestBlock, 4*largestBlock
 		sizes[SampledSquares], sizes[ExitSquares], sizes[Rebuilds] = 48*mebibyte, 56*mebibyte, largestBlock
 		sizes[RecoveryCells], sizes[Uploads] = 192*mebibyte, 256*mebibyte
-		sizes[HeldReplies], sizes[PendingReplies], sizes[Bundles], sizes[Outboxes] = 96*mebibyte, 64*mebibyte, 192*mebibyte, 128*mebibyte
+		sizes[HeldReplies], sizes[PendingReplies], sizes[Bundles], sizes[Outboxes] = HeldReplySize, 64*mebibyte, 192*mebibyte, OutboxSize
 	}
 	return sizes
 }
@@ -95,10 +111,5 @@ func Derive(network *roster.Network, role roster.Role) Sizes {
 // GetDispersalWindow returns the bound on the padded lengths of the blocks that the producer has in flight.
 // It is also the size of every server's Decoders, so the servers of a quorum never wait for memory.
 func GetDispersalWindow(network *roster.Network) int {
-	return clamp(GetMaxLoad(network).getSustainedSize(pipelineDuration), 3*largestBlock, 4*largestBlock)
-}
-
-// GetPendingSize returns the default of PendingBlocks, which also bounds the blocks whose rows the producer holds.
-func GetPendingSize(network *roster.Network) int {
-	return max(8*largestBlock, 2*GetDispersalWindow(network))
+	return clamp(GetMaxLoad(network).getSustainedSize(pipelineDuration), 3*largestBlock, maxDispersalWindow)
 }

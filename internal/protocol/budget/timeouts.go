@@ -20,8 +20,8 @@ func GetMinStallTimeout(blockLength int) time.Duration {
 // Every light node downloads whichever spreads first.
 func GetFallbackProofDelay(proofSize int) time.Duration { return scaleByMiB(time.Second, proofSize) }
 
-// GetCatchUpRate returns the bytes per second at which a server fetches the blocks that it has missed.
-// It is at least lowestRate, and twice the network's rate, so that the server gains on the producer.
-func GetCatchUpRate(network *roster.Network, lowestRate int) int {
-	return max(lowestRate, GetMaxLoad(network).getSustainedSize(2*time.Second))
+// GetVoteRepairRate returns the bytes per second of blocks that one relay fetches in order to vote on them.
+// It is at least the network's rate, so that one relay can keep up with the producer.
+func GetVoteRepairRate(network *roster.Network) int {
+	return max(16*mebibyte, GetMaxLoad(network).getSustainedSize(time.Second))
 }

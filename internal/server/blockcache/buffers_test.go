@@ -22,7 +22,7 @@ func TestStorageNodeReusesItsBlockBuffersAtTheReferenceLoad(t *testing.T) {
 
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		cache := New(roster.RoleStorage, nil, Lifetime)
+		cache := newCache(roster.RoleStorage, nil, Lifetime)
 		for height := range uint64(40) {
 			cache.ReclaimBuffers(height)
 			var buffers [decoderBufferCount][]byte

@@ -6,15 +6,17 @@ import (
 	"sync"
 	"time"
 
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
 const (
 	// Lifetime is how long a block is cached, unless the retention is shorter.
-	Lifetime       = 60 * time.Second
+	Lifetime       = budget.BlockLifetime
 	maxCachedCount = 1024
 	// maxRecentBytes holds the 304 MiB that the default rate limits admit in Lifetime, which padding can double.
 	maxRecentBytes = 20 * square.MaxBlockLength
@@ -51,7 +53,11 @@ type Cache struct {
 }
 
 // New returns an empty Cache. records tells it which blocks are certified.
-func New(role roster.Role, records RecordReader, retention time.Duration) *Cache {
+func New(runtime *service.Runtime, records RecordReader) *Cache {
+	return newCache(runtime.Self.Role, records, runtime.Network.Retention)
+}
+
+func newCache(role roster.Role, records RecordReader, retention time.Duration) *Cache {
 	c := &Cache{
 		ledger: records, lifetime: min(Lifetime, retention),
 		maxHistoricalBytes: maxStorageHistoricalBytes, extensionSlots: make(chan struct{}, maxConcurrentExtensions),

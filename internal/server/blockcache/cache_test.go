@@ -42,7 +42,7 @@ func requireNoError(t testing.TB, err error) {
 func TestFullCacheReadsEachCertifiedRecordOnce(t *testing.T) {
 	const blockCount = 2 * maxCachedCount
 	records := &fakeLedger{isCertified: func(header.Hash) bool { return true }}
-	cache := New(roster.RoleStorage, records, Lifetime)
+	cache := newCache(roster.RoleStorage, records, Lifetime)
 	for height := range uint64(blockCount) {
 		verified := header.Header{Height: height, Commitment: square.Commitment{BlockLength: 1}}
 		cache.insertBlock(&Block{Header: verified, Hash: verified.Hash()})
@@ -53,7 +53,7 @@ func TestFullCacheReadsEachCertifiedRecordOnce(t *testing.T) {
 }
 
 func TestUncertifiedAndHistoricalBlocksDoNotEvictACertifiedBlock(t *testing.T) {
-	cache := New(roster.RoleStorage, &fakeLedger{isCertified: func(hash header.Hash) bool { return hash == newLargestHeader(1).Hash() }}, Lifetime)
+	cache := newCache(roster.RoleStorage, &fakeLedger{isCertified: func(hash header.Hash) bool { return hash == newLargestHeader(1).Hash() }}, Lifetime)
 	for height := uint64(1); height <= 34; height++ {
 		largest := newLargestHeader(height)
 		cache.insertBlock(&Block{Header: largest, Hash: largest.Hash(), IsHistorical: height > 24})
@@ -79,7 +79,7 @@ func addUniformBlock(t *testing.T, cache *Cache, value byte) *Block {
 
 func TestNextHeightReclaimsASquareButNotItsBlock(t *testing.T) {
 	for _, role := range []roster.Role{roster.RoleStorage, roster.RoleRelay} {
-		cache := New(role, nil, Lifetime)
+		cache := newCache(role, nil, Lifetime)
 		block := addUniformBlock(t, cache, 1)
 		if cache.ReclaimBuffers(1); block.extended == nil {
 			t.Errorf("%v: a download at the same height released the square", role)
@@ -95,7 +95,7 @@ func TestNextHeightReclaimsASquareButNotItsBlock(t *testing.T) {
 }
 
 func TestOnlyTheFirstSampledSquaresOutliveTheNextHeight(t *testing.T) {
-	cache := New(roster.RoleRelay, nil, Lifetime)
+	cache := newCache(roster.RoleRelay, nil, Lifetime)
 	for value := range byte(maxSampledCount + 1) {
 		block := addUniformBlock(t, cache, value)
 		for range 2 {
@@ -113,7 +113,7 @@ func TestOnlyTheFirstSampledSquaresOutliveTheNextHeight(t *testing.T) {
 }
 
 func TestLookupDoesNotWaitForABlockInUse(t *testing.T) {
-	cache := New(roster.RoleRelay, nil, Lifetime)
+	cache := newCache(roster.RoleRelay, nil, Lifetime)
 	sampled := addUniformBlock(t, cache, 1)
 	sampled.mutex.Lock() // as while its square is restored for samples
 	defer sampled.mutex.Unlock()
@@ -123,7 +123,7 @@ func TestLookupDoesNotWaitForABlockInUse(t *testing.T) {
 }
 
 func TestExpiredBlockIsUnreadableOnceItsBufferIsReused(t *testing.T) {
-	cache := New(roster.RoleStorage, nil, Lifetime)
+	cache := newCache(roster.RoleStorage, nil, Lifetime)
 	expired := addUniformBlock(t, cache, 1)
 	address := &expired.extended.Block()[0]
 	cache.ExpireBlocks(time.Now().Add(2 * Lifetime))
@@ -181,7 +181,7 @@ func runCacheTest(t *testing.T, role roster.Role, blockLength int, test func(t *
 		records, err := ledger.Open(t.TempDir(), ledger.Options{Retention: time.Hour})
 		requireNoError(t, err)
 		defer records.Close()
-		cache := New(role, records, time.Hour)
+		cache := newCache(role, records, time.Hour)
 		var height uint64
 		test(t, cache, func() {
 			height++

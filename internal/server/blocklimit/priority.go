@@ -4,16 +4,15 @@ import (
 	"slices"
 	"time"
 
-	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
 const (
 	// The rows of all announced headers may arrive at once, however old those are. A relay therefore announces
-	// only as many undecoded blocks as it can decode together: maxAnnouncedCount, within maxAnnouncedBytes.
-	maxAnnouncedCount, maxAnnouncedBytes = 24, dispersalproto.WindowSize
+	// only as many undecoded blocks as it can decode together: maxAnnouncedCount, within the dispersal window.
+	maxAnnouncedCount = 24
 	// The limits of lasting priority are higher, because servers differ in which headers they find paced.
-	maxAwaitedCount, maxAwaitedDecoderBytes = 32, 2 * maxAnnouncedBytes
+	maxAwaitedCount, maxAwaitedWindowCount = 32, 2
 )
 
 // addAwaitedLocked gives the block of a paced header priority until it is decoded, if the limits above admit that.
@@ -30,11 +29,11 @@ func (l *Limiter) addAwaitedLocked(account *blockAccount) (isAnnounceable bool) 
 	for _, other := range l.awaited {
 		decoderBytes += other.decoderSize
 	}
-	if len(l.awaited) == maxAwaitedCount || decoderBytes > maxAwaitedDecoderBytes {
+	if len(l.awaited) == maxAwaitedCount || decoderBytes > maxAwaitedWindowCount*l.windowSize {
 		return false
 	}
 	l.awaited = append(l.awaited, account)
-	return len(l.awaited) <= maxAnnouncedCount && decoderBytes <= maxAnnouncedBytes
+	return len(l.awaited) <= maxAnnouncedCount && decoderBytes <= l.windowSize
 }
 
 // hasPriorityLocked reports whether the block of account takes its tokens even from empty buckets.

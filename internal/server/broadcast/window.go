@@ -4,14 +4,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
-	"github.com/baltra/dasnet/internal/server/dispersalproto"
 )
 
 const (
-	// maxStoredBytes bounds the length of the blocks whose rows the Sender holds. It is the producer's default limit of pending bytes.
-	maxStoredBytes = 256 << 20
+	// maxStoredBytes bounds the length of the blocks whose rows the Sender holds.
+	maxStoredBytes = budget.PendingSize
 	maxBlockCount  = 2 * header.HeightWindow
 
 	// resumeDelay is how long the blocks in flight go first after a quorum has returned.
@@ -26,12 +26,12 @@ type phase uint8
 
 const (
 	phaseQueued   phase = iota
-	phaseInFlight       // It counts toward dispersalproto.WindowSize.
+	phaseInFlight       // It counts toward the window's size.
 	// phaseReleased means that a quorum has returned its credit without a certificate.
 	phaseReleased
 )
 
-// window decides when blocks start. The blocks in flight never exceed dispersalproto.WindowSize, and
+// window decides when blocks start. The blocks in flight never exceed budget.GetDispersalWindow, and
 // one leaves only when a quorum of storage nodes has no further use for its memory, or by removeBlock.
 // It reads no clock and sends nothing. See journal/pipeline-by-credit.md.
 type window struct {
@@ -120,7 +120,7 @@ func (w *window) startNextBlock(now time.Time) *outgoingBlock {
 	}
 	if usedBytes == 0 {
 		w.lastProgress = now
-	} else if usedBytes+next.plan.geometry.QuadrantSize() > dispersalproto.WindowSize || !w.hasQuorum || now.Before(w.resumeTime) {
+	} else if usedBytes+next.plan.geometry.QuadrantSize() > budget.GetDispersalWindow(w.network) || !w.hasQuorum || now.Before(w.resumeTime) {
 		return nil
 	}
 	next.phase = phaseInFlight

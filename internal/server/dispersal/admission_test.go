@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
 	"github.com/baltra/dasnet/internal/server/admission"
@@ -126,7 +127,9 @@ func TestDecodersWithoutValidDataDoNotExcludeABlock(t *testing.T) {
 			invalidCell := make([]byte, largest.Commitment.Geometry().ProvenCellSize())
 			c.sendFromProducer(target, dispersalproto.KindCells, append(dispersalproto.EncodeCells(largest), invalidCell...))
 		}
-		c.waitForNodes("bounded decoders", 0, func(n *testNode) bool { return c.readMetric(n, "decoder_bytes") <= dispersalproto.WindowSize })
+		c.waitForNodes("bounded decoders", 0, func(n *testNode) bool {
+			return c.readMetric(n, "decoder_bytes") <= budget.GetDispersalWindow(c.network)
+		})
 		block := c.newBlock(1, smallBlockLength)
 		c.sender.Disperse(block.header, block.extended, 0)
 		c.waitForNodes("verified", linkDelay, block.isVerifiedBy)

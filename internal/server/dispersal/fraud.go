@@ -3,9 +3,9 @@ package dispersal
 import (
 	"bytes"
 	"errors"
-	"time"
 
 	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/admission"
@@ -15,10 +15,6 @@ import (
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
-
-// fallbackDelayPerMiB is how long a fallback proof waits, by its size, for a node with the
-// root list to find a smaller one. Every light node downloads whichever spreads first.
-const fallbackDelayPerMiB = time.Second
 
 // announceFraud notifies every relay, because light nodes wait for them. Storage
 // nodes learn of the proof from its finder or by gossip.
@@ -83,7 +79,7 @@ func (r *Replica) publishDecodedFraud(rejected header.Header, found *square.Frau
 	} else if _, isScheduled := r.fallbackProofs.LoadOrStore(rejected.Hash(), nil); !isScheduled {
 		r.startTask(func() {
 			defer r.fallbackProofs.Delete(rejected.Hash())
-			if timing.Sleep(r.ctx, fallbackDelayPerMiB*time.Duration(len(found.Proof))>>20) {
+			if timing.Sleep(r.ctx, budget.GetFallbackProofDelay(len(found.Proof))) {
 				r.PublishFraud(rejected, found.Proof)
 			}
 		})

@@ -136,7 +136,7 @@ func NewReplica(runtime *service.Runtime, shards *shardstore.Store, events Event
 		events:  events,
 		ledger:  records,
 		peers:   peerset.New(runtime.Mesh, runtime.Network),
-		cache:   blockcache.New(runtime.Self.Role, records, runtime.Network.Retention),
+		cache:   blockcache.New(runtime, records),
 		fetches: newFetchTable(runtime),
 		flushes: flushTable{flushLedger: records.Flush},
 		tasks:   taskgroup.New(),

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/retrieval"
-	"github.com/baltra/dasnet/internal/server/blockcache"
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/headersync"
 	"github.com/baltra/dasnet/internal/square"
@@ -84,7 +84,7 @@ func TestBlockLeavesTheCacheAndIsFetchedFromShards(t *testing.T) {
 	runCluster(t, 6, func(t *testing.T, c *cluster) {
 		block, n := c.commitBlock(1, smallBlockLength), c.nodes[0]
 		isCached := func(n *testNode) bool { return n.UseSquare(block.hash, func(*square.Square) {}) }
-		time.Sleep(blockcache.Lifetime - time.Second)
+		time.Sleep(budget.BlockLifetime - time.Second)
 		c.waitForNodes("cached", 0, isCached)
 		c.waitForNodes("evicted", 3*time.Second, func(n *testNode) bool { return n.cache.GetBlock(block.hash) == nil && !isCached(n) })
 

@@ -43,10 +43,6 @@ const (
 // Version is the first byte of every message and request. Stored records and offers begin with it too.
 const Version = 2
 
-// WindowSize bounds the padded lengths of the blocks that the producer has in flight, in bytes.
-// Three of the largest blocks keep the forwarders' links busy at round trips of 240 ms.
-const WindowSize = 3 * square.MaxBlockLength
-
 // Sizes in bytes.
 const (
 	HashMessageSize      = 1 + len(header.Hash{})

@@ -9,17 +9,13 @@ import (
 	"github.com/baltra/dasnet/internal/transport"
 )
 
-// maxRelayBacklog is how far a relay may trail the storage certificates before it withdraws its credit.
-// It is enough work to last until the rows of the next block arrive.
-const maxRelayBacklog = dispersalproto.WindowSize / 2
-
 // relayCredit is what a relay has told each producer on the current link, which starts with credit.
 type relayCredit struct {
 	mutex       sync.Mutex
 	isWithdrawn [roster.MaxProducerCount]bool
 }
 
-// UpdateCredit tells the producers when a relay's backlog crosses maxRelayBacklog. Call it after each new
+// UpdateCredit tells the producers when a relay's backlog crosses half of the window. Call it after each new
 // storage certificate. A relay that keeps up sends nothing, and the certificate returns a storage node's credit.
 func (t *Table) UpdateCredit() {
 	if !t.servesSamples() {
@@ -37,6 +33,7 @@ func (t *Table) UpdateCredit() {
 }
 
 // hasCredit counts the certified blocks that only this node's speed delays. A stalled block may never arrive.
+// Half of the window is enough work to last until the rows of the next block arrive.
 func (t *Table) hasCredit() bool {
 	downloads := slices.DeleteFunc(t.listDownloads(), func(d *Download) bool {
 		p := d.getProgress()
@@ -48,7 +45,7 @@ func (t *Table) hasCredit() bool {
 			backlogBytes += d.geometry.QuadrantSize()
 		}
 	}
-	return backlogBytes <= maxRelayBacklog
+	return backlogBytes <= t.decoders.account.GetSize()/2
 }
 
 func (t *Table) handleLinkChange(peer roster.NodeID, _ bool) {

@@ -87,7 +87,7 @@ func (d *Download) evictDecoder(waiter *Download) {
 	if d.decoder == nil || !d.isEvictableFor(waiter, time.Now()) {
 		return
 	}
-	p, size := d.getProgress(), int64(d.geometry.K*d.geometry.EncodedHalfRowSize())
+	p, size := d.getProgress(), d.geometry.K*d.geometry.EncodedHalfRowSize()
 	if p.state == stateQueued && p.hasEnoughRows() && d.savedRows.Load() == nil && d.table.savedRowBytes.TryAcquire(size) {
 		d.savedRows.Store(new(d.encodeRowsLocked(d.geometry.K)))
 	}
@@ -113,7 +113,7 @@ func (d *Download) releaseDecoderLocked() {
 
 func (d *Download) releaseSavedRows() {
 	if encoded := d.savedRows.Swap(nil); encoded != nil {
-		d.table.savedRowBytes.Release(int64(len(*encoded)))
+		d.table.savedRowBytes.Release(len(*encoded))
 	}
 }
 

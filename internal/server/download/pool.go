@@ -7,15 +7,13 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/header"
-	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/square"
 )
 
 // Decoder memory is counted in the padded lengths of blocks. A decoder takes two to four times that.
 const (
-	// maxDecoderBytes holds the producer's window, so the servers of a quorum never wait.
-	maxDecoderBytes = dispersalproto.WindowSize
 	// MaxIdleBytes of idle decoders are kept, the newest first, because one more cell may complete a withheld block.
 	MaxIdleBytes = square.MaxBlockLength
 
@@ -25,6 +23,9 @@ const (
 // decoderPool grants decoder memory. A download that lacks it waits, and takes
 // another's only if that one is not about to be decoded. It is safe for concurrent use.
 type decoderPool struct {
+	// account has the size of the producer's window, so the servers of a quorum never wait.
+	account *budget.Account
+
 	mutex    sync.Mutex
 	holders  []*Download
 	waiters  []*Download
@@ -57,12 +58,14 @@ func (p *decoderPool) reserveMemory(d *Download, now time.Time) (isAlone bool, _
 		}
 	}
 	// Links deliver blocks in order, so the rows that every holder lacks may be queued behind those of a lower height.
-	fits := totalBytes <= maxDecoderBytes || victim == nil && isFirst && totalBytes <= maxDecoderBytes+square.MaxBlockLength
+	limit := p.account.GetLimit()
+	fits := totalBytes <= limit || victim == nil && isFirst && totalBytes <= limit+square.MaxBlockLength
 	switch {
 	case slices.ContainsFunc(p.waiters, func(waiter *Download) bool { return waiter.isServedBefore(d) }):
 		victim = nil
 	case fits:
 		p.holders = append(p.holders, d)
+		p.account.SetUsedSize(totalBytes)
 		return isAlone, nil
 	}
 	if victim == nil && !slices.Contains(p.waiters, d) {
@@ -84,6 +87,7 @@ func (p *decoderPool) releaseMemory(d *Download) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.holders = slices.DeleteFunc(p.holders, func(holder *Download) bool { return holder == d })
+	p.account.Release(d.geometry.QuadrantSize())
 	p.releasedBytes.Add(int64(d.geometry.QuadrantSize()))
 	p.finished = append(p.finished[max(0, len(p.finished)+1-maxFinishedCount):], d)
 	p.notifyLocked()
@@ -94,14 +98,7 @@ func (p *decoderPool) notifyLocked() {
 	p.changed = make(chan struct{})
 }
 
-func (p *decoderPool) countBytes() (totalBytes int) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for _, holder := range p.holders {
-		totalBytes += holder.geometry.QuadrantSize()
-	}
-	return totalBytes
-}
+func (p *decoderPool) countBytes() int { return p.account.GetUsedSize() }
 
 func (p *decoderPool) hasHadHolder() bool {
 	p.mutex.Lock()
@@ -113,7 +110,7 @@ func (p *decoderPool) hasHadHolder() bool {
 func (p *decoderPool) getActivity(waiting *Download, start, now time.Time) activity {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	result := activity{lastBlocked: p.lastBlocked, releasedBytes: p.releasedBytes.Load() - waiting.initialReleasedBytes}
+	result := activity{lastBlocked: p.lastBlocked, hasReleasedWindow: p.releasedBytes.Load()-waiting.initialReleasedBytes >= int64(p.account.GetSize())}
 	if len(p.waiters) > 0 {
 		result.lastBlocked = now
 	}

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/square"
 )
 
@@ -43,7 +42,7 @@ func TestBacklogPostponesAStallOnlyWithinItsLimit(t *testing.T) {
 		"rows of a higher height":    {1, activity{lastRow: after(time.Second)}, 2 * testTimeout},
 		"rows of a lower height":     {1, activity{lastLowerRow: after(time.Second)}, time.Second + 2*testTimeout},
 		"endless lower heights":      {1, activity{lastLowerRow: after(time.Hour)}, maxBacklogDelay},
-		"a window of lower heights":  {0, activity{lastLowerRow: after(time.Hour), releasedBytes: dispersalproto.WindowSize}, maxOverloadDelay},
+		"a window of lower heights":  {0, activity{lastLowerRow: after(time.Hour), hasReleasedWindow: true}, maxOverloadDelay},
 		"links wait for memory":      {0, activity{lastBlocked: after(10 * time.Second)}, 10*time.Second + 2*testTimeout},
 		"links wait endlessly":       {0, activity{lastBlocked: after(time.Hour)}, maxOverloadDelay},
 		"links wait for its decoder": {1, activity{lastBlocked: after(time.Hour)}, 2 * testTimeout},

@@ -4,14 +4,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/baltra/dasnet/internal/server/dispersalproto"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 )
 
 const (
 	initialBroadcastDuration = 500 * time.Millisecond
 	maxBroadcastDuration     = 1500 * time.Millisecond
-	minStallTimeout          = 60 * time.Millisecond
-	stallTimeoutPerMiB       = 8 * time.Millisecond // added to the minimum
 
 	// maxTimeoutExtensions bounds how often arriving rows extend a timeout, so a
 	// peer cannot delay a block by sending rows slowly.
@@ -59,7 +57,7 @@ func (e *stallEstimator) getTimeout(blockLength int) time.Duration {
 	if e.hasSample {
 		duration = e.duration
 	}
-	return max(duration*5/4, minStallTimeout+stallTimeoutPerMiB*time.Duration(blockLength)>>20)
+	return max(duration*5/4, budget.GetMinStallTimeout(blockLength))
 }
 
 // activity describes the broadcasts that this node has received since a download started.
@@ -68,8 +66,8 @@ type activity struct {
 	lastLowerRow, lastRow time.Time
 	// lastBlocked is when rows last waited for decoder memory.
 	lastBlocked time.Time
-	// releasedBytes is the padded length of the blocks that have released their decoders.
-	releasedBytes int64
+	// hasReleasedWindow means that the blocks which have released their decoders fill a dispersal window.
+	hasReleasedWindow bool
 }
 
 // getStallTime returns when the broadcast counts as stalled. That depends on the
@@ -78,7 +76,7 @@ func (p *progress) getStallTime(others activity, timeout time.Duration) time.Tim
 	if p.guaranteedTime.IsZero() {
 		// The rows may need one more hop than the header, and follow those of lower heights.
 		lastData, maxDelay := selectLaterTime(others.lastLowerRow, p.lastData), maxBacklogDelay
-		if !p.hasData() && (others.lastBlocked.After(p.start) || others.releasedBytes >= dispersalproto.WindowSize) {
+		if !p.hasData() && (others.lastBlocked.After(p.start) || others.hasReleasedWindow) {
 			lastData, maxDelay = selectLaterTime(lastData, others.lastBlocked), maxOverloadDelay
 		}
 		return p.start.Add(min(lastData.Sub(p.start)+2*timeout, maxDelay))

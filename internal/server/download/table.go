@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/baltra/dasnet/internal/base/taskgroup"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/blockcache"
@@ -31,9 +32,7 @@ import (
 const (
 	// MaxCount bounds the downloads of a Table.
 	MaxCount = 256
-	// maxSavedRowBytes bounds the rows of the blocks that lost their decoders while they waited for the rate limit.
-	// It exceeds the burst that the default limits let a server receive.
-	maxSavedRowBytes     = 160 << 20
+
 	maxConcurrentDecodes = 2
 
 	// Pull rounds that are unlikely to succeed share this rate, per second.
@@ -78,7 +77,7 @@ type Table struct {
 	backgroundRounds *rate.Limiter
 	// Decoding from loose cells may fail, so it has its own slot and cannot delay a block that has K rows.
 	decodeSlots, speculativeSlots *semaphore.Weighted
-	savedRowBytes                 *semaphore.Weighted
+	savedRowBytes                 *budget.Account
 
 	mutex     sync.RWMutex // taken before Download.mutex
 	downloads map[header.Hash]*Download
@@ -88,11 +87,11 @@ type Table struct {
 func NewTable(config Config) *Table {
 	t := &Table{
 		Config:           config,
-		decoders:         decoderPool{changed: make(chan struct{})},
+		decoders:         decoderPool{account: config.Runtime.Budgets.Get(budget.Decoders), changed: make(chan struct{})},
 		backgroundRounds: rate.NewLimiter(backgroundRoundRate, backgroundRoundBurst),
 		decodeSlots:      semaphore.NewWeighted(maxConcurrentDecodes),
 		speculativeSlots: semaphore.NewWeighted(1),
-		savedRowBytes:    semaphore.NewWeighted(maxSavedRowBytes),
+		savedRowBytes:    config.Runtime.Budgets.Get(budget.SavedRows),
 		downloads:        map[header.Hash]*Download{},
 	}
 	factory := promauto.With(t.Runtime.Metrics)

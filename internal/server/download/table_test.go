@@ -51,7 +51,7 @@ func runFixture(t *testing.T, test func(*testing.T, *fixture)) {
 		f := &fixture{t: t, verified: make(chan uint64, 64), credits: make(chan bool, 64)}
 		f.Table = NewTable(Config{
 			Runtime: runtime, Tasks: taskgroup.New(), Peers: peerset.New(runtime.Mesh, network), Ledger: records,
-			Cache:   blockcache.New(roster.RoleRelay, records, time.Hour),
+			Cache:   blockcache.New(runtime, records),
 			Limiter: blocklimit.New(network, roster.RoleRelay, records, func(header.Hash) bool { return false }),
 			Events: Events{
 				AdmitPush: func(_ roster.NodeID, prefix dispersalproto.BlockPrefix) (*Download, error) {
@@ -152,8 +152,8 @@ func TestLinksThatAreAheadOfTheDecodersWaitAndLoseNoRow(t *testing.T) {
 		}
 		for height := uint64(1); height <= blockCount; height++ {
 			time.Sleep(200 * time.Millisecond) // Link 0 is slow.
-			if size := f.decoders.countBytes(); size > maxDecoderBytes {
-				t.Errorf("decoders hold %d bytes, expected at most %d", size, maxDecoderBytes)
+			if size := f.decoders.countBytes(); size > f.decoders.account.GetSize() {
+				t.Errorf("decoders hold %d bytes, expected at most %d", size, f.decoders.account.GetSize())
 			}
 			f.sendShare(0, height, largest)
 			f.requireVerified(height)
@@ -301,7 +301,7 @@ func TestEvictedBlockThatWaitsForTokensKeepsItsRowsUntilItIsDecoded(t *testing.T
 		}
 		time.Sleep(3*f.Runtime.Network.MinBlockInterval + pollInterval)
 		f.requireVerified(1)
-		if !f.savedRowBytes.TryAcquire(maxSavedRowBytes) {
+		if f.savedRowBytes.GetUsedSize() != 0 {
 			t.Error("savedRowBytes is in use after the block was decoded")
 		}
 	})

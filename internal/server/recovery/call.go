@@ -69,7 +69,7 @@ func (c *call) isEvictable() bool {
 // closeCall requires p.lock.
 func (p *Pool) closeCall(entry *call) {
 	if entry.cells != nil {
-		p.pooledBytes -= entry.cells.countBytes()
+		p.pooledBytes.Release(entry.cells.countBytes())
 	}
 	if entry.cancelRebuild != nil {
 		entry.cancelRebuild()

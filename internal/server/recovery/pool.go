@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/baltra/dasnet/internal/base/memorylimit"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/server/dispersal"
@@ -22,9 +22,6 @@ import (
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/transport"
 )
-
-// maxPooledBytes bounds the cells held for all calls together.
-const maxPooledBytes = memorylimit.RecoveryCells
 
 var (
 	// ErrNoCall means that an upload names a block that this relay is not recovering.
@@ -45,13 +42,13 @@ type Pool struct {
 	newCalls chan *call
 	// backlogCount is the argument of the last call to SetBacklog.
 	backlogCount atomic.Int64
-	// rebuildSizes enforces maxRebuildSize.
+	// rebuildSizes enforces budget.Rebuilds.
 	rebuildSizes *semaphore.Weighted
 
 	lock  sync.Mutex
 	calls map[header.Hash]*call
 	// pooledBytes is the sum of countBytes over the calls.
-	pooledBytes int
+	pooledBytes *budget.Account
 	rebuilt     []Status // the last maxFinishedCount blocks that this relay rebuilt, oldest first
 }
 
@@ -67,7 +64,8 @@ func NewPool(runtime *service.Runtime, replica *dispersal.Replica, onCall func(h
 		acceptedCells: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "dasnet_recovery_uploads_total", Help: "Distinct verified cells uploaded by light nodes.",
 		}),
-		rebuildSizes: semaphore.NewWeighted(maxRebuildSize),
+		rebuildSizes: semaphore.NewWeighted(int64(runtime.Budgets.Get(budget.Rebuilds).GetSize())),
+		pooledBytes:  runtime.Budgets.Get(budget.RecoveryCells),
 		newCalls:     make(chan *call, 2*maxSlotCount),
 		calls:        make(map[header.Hash]*call),
 	}
@@ -207,13 +205,13 @@ func (p *Pool) poolCell(entry *call, encodedProvenCell []byte, source cellSource
 
 	p.lock.Lock()
 	defer p.lock.Unlock()
-	if p.pooledBytes+len(encodedProvenCell) > maxPooledBytes {
+	if p.pooledBytes.GetUsedSize()+len(encodedProvenCell) > p.pooledBytes.GetLimit() {
 		p.runtime.CountDrop("recovery_pool_full")
 		return ErrPoolFull
 	}
 	if entry.cells != nil && entry.cells.addCell(cell, encodedProvenCell, source) {
 		entry.progressTime = time.Now()
-		p.pooledBytes += len(encodedProvenCell)
+		p.pooledBytes.AddUsedSize(len(encodedProvenCell))
 		if source != sourceScatter {
 			p.acceptedCells.Inc()
 		}

@@ -26,8 +26,6 @@ const (
 	// directPushDelay is the time that storage nodes get to forward the block that a relay has rebuilt.
 	directPushDelay = 500 * time.Millisecond
 	statusTimeout   = 500 * time.Millisecond
-	// maxRebuildSize bounds the sum of the lengths of the blocks that one relay rebuilds at once.
-	maxRebuildSize = 32 << 20
 )
 
 // statusCursor asks for no cells, but for the cursor after the last batch.
@@ -96,7 +94,7 @@ func (p *Pool) startRebuild(ctx context.Context, entry *call, rebuilds *sync.Wai
 
 // rebuildBlock makes attempts until callContext ends with the call. A distribution continues until ctx ends.
 func (p *Pool) rebuildBlock(ctx, callContext context.Context, entry *call) {
-	size, startTime := int64(min(entry.header.Commitment.BlockLength, maxRebuildSize)), time.Now()
+	size, startTime := int64(entry.header.Commitment.BlockLength), time.Now()
 	var fetches sync.WaitGroup
 	defer fetches.Wait()
 	fetchOnce := sync.OnceFunc(func() {

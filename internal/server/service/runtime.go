@@ -94,7 +94,7 @@ func (h *Host) OpenRuntime(network *roster.Network) (*Runtime, error) {
 func (r *Runtime) initialize(network *roster.Network) (err error) {
 	r.Config = r.Host.Config
 	r.Network, r.DataDirectory, r.Epoch = network, r.GetEpochDirectory(network), Epoch{number: network.Epoch, chain: r.Chain}
-	r.Budgets = r.budgets.OpenAccounts(budget.Derive(network, r.Role))
+	r.Budgets = r.budgets.OpenAccounts(network.Epoch, budget.Derive(network, r.Role))
 	if key := r.FindKey(network); key != nil {
 		r.Key = key
 	}
@@ -110,6 +110,7 @@ func (r *Runtime) initialize(network *roster.Network) (err error) {
 	if r.managedMesh == nil {
 		node, err := transport.NewNode(transport.Config{
 			Network: network, Key: r.Key, Port: r.Port, Dial: r.newMemberDial(network), Logger: r.Logger, CountDrop: r.CountDrop,
+			SendQueues: r.Budgets.Get(budget.SendQueues),
 		})
 		if err != nil {
 			return err

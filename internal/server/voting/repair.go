@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
@@ -19,9 +20,7 @@ const (
 	// networkRepairsPerSecond is the mean rate of all relays together, because
 	// each repair costs every relay a signature and a pairing check.
 	networkRepairsPerSecond = 16
-	// repairBytesPerSecond bounds the block data that one relay fetches in order to vote.
-	repairBytesPerSecond = 16 << 20
-	voteRequestTimeout   = 2 * time.Second
+	voteRequestTimeout      = 2 * time.Second
 	// voteRequestBurst lets the requests of one relay arrive together after a network delay.
 	voteRequestBurst = 4
 )
@@ -90,7 +89,7 @@ func (r *repairer) fetchBlock(ctx context.Context, record ledger.Record) (delay 
 		r.runtime.CountDrop("relay_vote_block_unavailable")
 		delay = r.drawDelay()
 	}
-	return max(delay, time.Duration(record.Header.Commitment.BlockLength)*time.Second/repairBytesPerSecond)
+	return max(delay, time.Duration(record.Header.Commitment.BlockLength)*time.Second/time.Duration(budget.GetVoteRepairRate(r.runtime.Network)))
 }
 
 func (r *repairer) collectVotes(ctx context.Context, record ledger.Record) (delay time.Duration) {

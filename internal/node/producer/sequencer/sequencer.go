@@ -17,18 +17,18 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/node/producer/blocklog"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/service"
-	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/transport"
 )
 
 // maxExtendingBytes bounds the total length of the submissions that hold an
 // extended square, which takes four times a block's length.
-const maxExtendingBytes = 2 * square.MaxBlockLength
+const maxExtendingBytes = budget.ExtendingSize
 
 // The classes of refusal, beside those of package blocklog.
 var (

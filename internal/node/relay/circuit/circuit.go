@@ -6,7 +6,6 @@ import (
 	"context"
 	"sync"
 
-	"github.com/baltra/dasnet/internal/base/memorylimit"
 	"github.com/baltra/dasnet/internal/node/relay/catalog"
 	"github.com/baltra/dasnet/internal/node/relay/frontend"
 	"github.com/baltra/dasnet/internal/node/relay/history"
@@ -14,6 +13,7 @@ import (
 	"github.com/baltra/dasnet/internal/node/relay/outbox"
 	"github.com/baltra/dasnet/internal/node/relay/peers"
 	"github.com/baltra/dasnet/internal/node/relay/rounds"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
@@ -35,10 +35,10 @@ type Limits struct {
 }
 
 // GetDefaultLimits returns the limits for a roster of relayCount relays.
-func GetDefaultLimits(relayCount int) Limits {
+func GetDefaultLimits(relayCount int, sizes budget.Sizes) Limits {
 	return Limits{
 		LinkCircuitCount: min(relayproto.MaxLinkCircuitCount, maxCircuitCount/relayCount),
-		WindowSize:       16 << 20, RoundSize: 44 << 20, SquareSize: 224 << 20, BundledSize: memorylimit.Bundles,
+		WindowSize:       16 << 20, RoundSize: 44 << 20, SquareSize: 4 * sizes[budget.ExitSquares], BundledSize: sizes[budget.Bundles],
 	}
 }
 

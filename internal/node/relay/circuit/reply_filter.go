@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/baltra/dasnet/internal/base/memorylimit"
 	"github.com/baltra/dasnet/internal/node/relay/peers"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
@@ -19,7 +19,7 @@ const (
 	// unknownHeaderTimeout is how long a frame waits for this relay to learn its header.
 	unknownHeaderTimeout = 10 * time.Second
 	// maxHeldSize bounds the bytes of one role's frames that wait. Each peer has an equal share.
-	maxHeldSize = memorylimit.HeldReplies / 2
+	maxHeldSize = budget.HeldReplySize / 2
 	// heldFrameOverhead is charged for each such frame, which bounds their number.
 	heldFrameOverhead = 8 << 10
 	// MaxHeldFrameCount is that bound, over all peers.
@@ -88,8 +88,9 @@ func (f *replyFilter) handleFrame(relayIndex int, replies *relayproto.Replies) {
 func (f *replyFilter) holdFrame(relayIndex int, replies *relayproto.Replies) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	size := f.heldSizes[relayIndex] + heldFrameOverhead + len(replies.Entries)
-	if size > maxHeldSize/len(f.heldSizes) {
+	frameSize := heldFrameOverhead + len(replies.Entries)
+	size := f.heldSizes[relayIndex] + frameSize
+	if size > maxHeldSize/len(f.heldSizes) || !f.Runtime.Budgets.Get(budget.HeldReplies).TryAcquire(frameSize) {
 		f.Runtime.CountDrop("reply_for_unknown_header")
 		return
 	}
@@ -106,6 +107,7 @@ func (f *replyFilter) takeFrames(isTaken func(heldFrame) bool) (taken []heldFram
 		}
 		taken = append(taken, held)
 		f.heldSizes[held.relayIndex] -= heldFrameOverhead + len(held.Entries)
+		f.Runtime.Budgets.Get(budget.HeldReplies).Release(heldFrameOverhead + len(held.Entries))
 		return true
 	})
 	return taken

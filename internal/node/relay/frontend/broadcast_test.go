@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/node/relay/outbox"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/transport/lightlink"
@@ -28,7 +29,7 @@ func (c *noticeConn) Write(data []byte) error {
 }
 
 func newBroadcastFrontend(t *testing.T, standbyCount int, getHead func() uint64) (*Frontend, []noticeConn) {
-	f, limit := &Frontend{clients: newClientTable(nil, nil), sessionContext: t.Context(), getHead: getHead}, outbox.NewLimit(nil)
+	f, limit := &Frontend{clients: newClientTable(nil, nil), sessionContext: t.Context(), getHead: getHead}, outbox.NewLimit(budget.NewAccount(budget.OutboxSize), nil)
 	conns := make([]noticeConn, standbyCount)
 	for index := range conns {
 		f.clients.add(&client{outbox: outbox.New(&conns[index], limit)})

@@ -12,6 +12,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/node/relay/catalog"
 	"github.com/baltra/dasnet/internal/node/relay/outbox"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/server/dispersal"
@@ -64,7 +65,7 @@ func New(runtime *service.Runtime, replica *dispersal.Replica, records *catalog.
 	f := &Frontend{
 		runtime: runtime, replica: replica, catalog: records, handlers: handlers, getHead: replica.Ledger().JointHead,
 		clients: newClientTable(handlers.Subscribe, runtime.CountDrop), monitors: newMonitorTable(len(runtime.Network.Relays)),
-		outboxLimit: outbox.NewLimit(func() { runtime.CountDrop("client_not_reading") }),
+		outboxLimit: outbox.NewLimit(runtime.Budgets.Get(budget.Outboxes), func() { runtime.CountDrop("client_not_reading") }),
 	}
 	f.sessionContext, f.endSessions = context.WithCancel(context.Background())
 	f.clients.registerMetrics(runtime.Metrics)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/node/relay/rounds"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/custody"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/onion"
@@ -72,7 +73,7 @@ func NewServer(runtime *service.Runtime, replica *dispersal.Replica, shards *sha
 		recent: newQueue(), old: newQueue(), shardFetches: newQueue(), blockFetches: newQueue(),
 	}
 	s.recent.isFair = true
-	s.writer = newCacheWriter(shards.SyncBlock, s.reportWriteFailure)
+	s.writer = newCacheWriter(runtime.Budgets.Get(budget.ShardWrites), shards.SyncBlock, s.reportWriteFailure)
 	s.shardFetches.admitJob, s.blockFetches.admitJob = s.admitFetch, admitBlockFetch
 	return s
 }

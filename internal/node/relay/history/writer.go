@@ -4,17 +4,12 @@ import (
 	"context"
 	"errors"
 
-	"golang.org/x/sync/semaphore"
-
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/store/shardstore"
 )
 
-const (
-	// maxCacheWriteBytes bounds the data that writes hold in memory while the disk stalls.
-	maxCacheWriteBytes = 128 << 20
-	// maxQueuedSyncCount covers two hours of one block every 2 s.
-	maxQueuedSyncCount = 4096
-)
+// maxQueuedSyncCount covers two hours of one block every 2 s.
+const maxQueuedSyncCount = 4096
 
 var errSlowDisk = errors.New("disk is too slow: too many writes or fsyncs are pending")
 
@@ -22,20 +17,20 @@ var errSlowDisk = errors.New("disk is too slow: too many writes or fsyncs are pe
 type cacheWriter struct {
 	syncBlock     func(shardstore.Key) error
 	reportFailure func(shardstore.Key, error)
-	writingBytes  *semaphore.Weighted
+	writingBytes  *budget.Account // bounds the data that writes hold in memory while the disk stalls
 	unsynced      chan shardstore.Key
 }
 
-func newCacheWriter(syncBlock func(shardstore.Key) error, reportFailure func(shardstore.Key, error)) *cacheWriter {
-	return &cacheWriter{syncBlock, reportFailure, semaphore.NewWeighted(maxCacheWriteBytes), make(chan shardstore.Key, maxQueuedSyncCount)}
+func newCacheWriter(writingBytes *budget.Account, syncBlock func(shardstore.Key) error, reportFailure func(shardstore.Key, error)) *cacheWriter {
+	return &cacheWriter{syncBlock, reportFailure, writingBytes, make(chan shardstore.Key, maxQueuedSyncCount)}
 }
 
 // runWrite calls write for a block or shard of byteCount bytes, and queues the fsync of key's file.
 func (w *cacheWriter) runWrite(key shardstore.Key, byteCount int, write func() error) {
 	err := errSlowDisk
-	if w.writingBytes.TryAcquire(int64(byteCount)) {
+	if w.writingBytes.TryAcquire(byteCount) {
 		err = write()
-		w.writingBytes.Release(int64(byteCount))
+		w.writingBytes.Release(byteCount)
 	}
 	if err != nil {
 		w.reportFailure(key, err)

@@ -5,11 +5,13 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/store/shardstore"
 )
 
 func TestStalledDiskBlocksABoundedNumberOfCacheWrites(t *testing.T) {
 	const writeCount, blockLength = 40, 8 << 20
+	const maxCacheWriteBytes = 128 << 20
 	for stalledCall, expectedBlockedCount := range map[string]int64{"fsync": 0, "write": maxCacheWriteBytes / blockLength} {
 		synctest.Test(t, func(t *testing.T) {
 			var blockedCount, syncCount, failureCount atomic.Int64
@@ -20,7 +22,7 @@ func TestStalledDiskBlocksABoundedNumberOfCacheWrites(t *testing.T) {
 				}
 				return nil
 			}
-			writer := newCacheWriter(func(shardstore.Key) error {
+			writer := newCacheWriter(budget.NewAccount(maxCacheWriteBytes), func(shardstore.Key) error {
 				syncCount.Add(1)
 				return accessDisk("fsync")
 			}, func(shardstore.Key, error) { failureCount.Add(1) })

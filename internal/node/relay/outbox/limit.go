@@ -4,26 +4,22 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync/atomic"
 
-	"github.com/baltra/dasnet/internal/base/memorylimit"
 	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 )
-
-// Eviction starts at evictionStartSize, which leaves room for the messages that are queued meanwhile.
-const evictionStartSize, evictionEndSize = memorylimit.Outboxes * 3 / 4, memorylimit.Outboxes / 2
 
 // Limit bounds the backlogs of all outboxes. It closes the largest
 // ones, so connections that do not read cannot displace those that do.
 type Limit struct {
-	totalSize  atomic.Int64
+	account    *budget.Account
 	isExceeded chan struct{}
 	onOverflow func()
 }
 
 // NewLimit returns a Limit that calls onOverflow for each connection that it closes.
-func NewLimit(onOverflow func()) *Limit {
-	return &Limit{isExceeded: make(chan struct{}, 1), onOverflow: onOverflow}
+func NewLimit(account *budget.Account, onOverflow func()) *Limit {
+	return &Limit{account: account, isExceeded: make(chan struct{}, 1), onOverflow: onOverflow}
 }
 
 // Run evicts from the result of listOutboxes until ctx ends.
@@ -33,8 +29,9 @@ func (l *Limit) Run(ctx context.Context, listOutboxes func() []*Outbox) {
 	}
 }
 
+// addSize starts an eviction at three quarters of the limit, which leaves room for the messages that are queued meanwhile.
 func (l *Limit) addSize(delta int) {
-	if l.totalSize.Add(int64(delta)) > evictionStartSize && delta > 0 {
+	if delta != 0 && l.account.AddUsedSize(delta) > l.account.GetLimit()/4*3 && delta > 0 {
 		timing.SendSignal(l.isExceeded)
 	}
 }
@@ -46,7 +43,7 @@ func (l *Limit) evictLargest(outboxes []*Outbox) {
 	}
 	slices.SortFunc(outboxes, func(a, b *Outbox) int { return cmp.Compare(sizes[b], sizes[a]) })
 	for _, o := range outboxes {
-		if l.totalSize.Load() <= evictionEndSize {
+		if l.account.GetUsedSize() <= l.account.GetLimit()/2 {
 			return
 		}
 		l.onOverflow()

@@ -3,7 +3,7 @@ package outbox
 import (
 	"testing"
 
-	"github.com/baltra/dasnet/internal/base/memorylimit"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 )
 
 // A certificate that follows the replies releases the bundles of all subscribers faster than they can be written.
@@ -29,11 +29,11 @@ func TestSubscribersAreNotEvictedBeforeTheirWritesStart(t *testing.T) {
 func TestBacklogsStayWithinTheLimitIfEvictionIsLate(t *testing.T) {
 	limit, message := newTestLimit(), Message{Data: make([]byte, 1)}
 	o, conn := newBlockedOutbox(limit)
-	limit.totalSize.Store(memorylimit.Outboxes)
+	limit.account.SetUsedSize(budget.OutboxSize)
 	if o.Enqueue(message); conn.isClosed {
 		t.Fatal("a connection without a backlog was closed")
 	}
-	if o.Enqueue(message); !conn.isClosed || limit.totalSize.Load() != memorylimit.Outboxes {
-		t.Errorf("isClosed %t and totalSize %d, expected true and %d", conn.isClosed, limit.totalSize.Load(), memorylimit.Outboxes)
+	if o.Enqueue(message); !conn.isClosed || limit.account.GetUsedSize() != budget.OutboxSize {
+		t.Errorf("isClosed %t and totalSize %d, expected true and %d", conn.isClosed, limit.account.GetUsedSize(), budget.OutboxSize)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/baltra/dasnet/internal/base/bufferpool"
-	"github.com/baltra/dasnet/internal/base/memorylimit"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/transport/lightlink"
 )
@@ -66,7 +65,7 @@ func (m Message) precedes(queued Message) bool {
 func (o *Outbox) Enqueue(message Message) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if o.size > maxOutboxSize || (o.backlogSize > 0 && o.limit.totalSize.Load() > memorylimit.Outboxes) {
+	if o.size > maxOutboxSize || (o.backlogSize > 0 && o.limit.account.IsExceeded()) {
 		o.limit.onOverflow()
 		o.closeLocked()
 	}

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/baltra/dasnet/internal/base/memorylimit"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/transport/lightlink"
 )
 
@@ -28,7 +28,7 @@ func (c *blockingConn) Close() error {
 	return nil
 }
 
-func newTestLimit() *Limit { return NewLimit(func() {}) }
+func newTestLimit() *Limit { return NewLimit(budget.NewAccount(budget.OutboxSize), func() {}) }
 
 func newTestOutbox(limit *Limit) (*Outbox, *blockingConn) {
 	conn := &blockingConn{writes: make(chan string)}
@@ -72,8 +72,8 @@ func TestControlMessagesAndNewerBlocksOvertakeQueuedSamples(t *testing.T) {
 		if expected := []string{"5a 5b", "announcement fraud", "6 5c", "5d 4"}; !slices.Equal(actual, expected) {
 			t.Errorf("writes %q, expected %q", actual, expected)
 		}
-		if limit.totalSize.Load() != 0 {
-			t.Errorf("totalSize is %d after the last write, expected 0", limit.totalSize.Load())
+		if limit.account.GetUsedSize() != 0 {
+			t.Errorf("totalSize is %d after the last write, expected 0", limit.account.GetUsedSize())
 		}
 	})
 }
@@ -90,8 +90,8 @@ func TestOutboxClosesAConnectionThatDoesNotRead(t *testing.T) {
 	}
 	o.Enqueue(message)
 	o.Enqueue(message)
-	if !conn.isClosed || limit.totalSize.Load() != 0 {
-		t.Errorf("isClosed %t and totalSize %d, expected true and 0", conn.isClosed, limit.totalSize.Load())
+	if !conn.isClosed || limit.account.GetUsedSize() != 0 {
+		t.Errorf("isClosed %t and totalSize %d, expected true and 0", conn.isClosed, limit.account.GetUsedSize())
 	}
 }
 
@@ -107,8 +107,8 @@ func TestOutboxesOfAnyNumberOfStalledConnectionsShareOneLimit(t *testing.T) {
 		for range 6 {
 			stalled.Enqueue(bundle)
 		}
-		if totalSize := limit.totalSize.Load(); totalSize > memorylimit.Outboxes {
-			t.Fatalf("%d stalled connections own %d bytes, expected at most %d", index+1, totalSize, memorylimit.Outboxes)
+		if totalSize := limit.account.GetUsedSize(); totalSize > budget.OutboxSize {
+			t.Fatalf("%d stalled connections own %d bytes, expected at most %d", index+1, totalSize, budget.OutboxSize)
 		}
 		select {
 		case <-limit.isExceeded:

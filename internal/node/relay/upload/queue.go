@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/baltra/dasnet/internal/base/memorylimit"
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/node/relay/peers"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/server/recovery"
 )
@@ -17,14 +17,15 @@ const (
 	// An upload waits for uploadHoldTimeout until this relay opens the call of any of its blocks,
 	// and for partialHoldTimeout until it opens those of all.
 	uploadHoldTimeout, partialHoldTimeout = 10 * time.Second, 2 * uploadFlushInterval
-	// maxQueuedUploadSize bounds the bytes in one queue. Each peer has an equal share.
-	maxQueuedUploadSize = memorylimit.Uploads / 4
+	// queueCount queues share budget.Uploads equally, and so do the peers in each.
+	queueCount = 4
 )
 
 // uploadQueue holds the uploads from, or for, other relays.
 type uploadQueue struct {
 	*peers.Links
 	pending chan struct{}
+	account *budget.Account
 
 	mutex   sync.Mutex
 	uploads []queuedUpload
@@ -39,7 +40,7 @@ type queuedUpload struct {
 }
 
 func newUploadQueue(links *peers.Links, pending chan struct{}) *uploadQueue {
-	return &uploadQueue{Links: links, pending: pending, sizes: make([]int, links.CountRelays())}
+	return &uploadQueue{Links: links, pending: pending, account: links.Runtime.Budgets.Get(budget.Uploads), sizes: make([]int, links.CountRelays())}
 }
 
 // addCopies is addUploads for uploads that alias a read buffer.
@@ -58,7 +59,7 @@ func (q *uploadQueue) addUploads(uploads []queuedUpload) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for _, upload := range uploads {
-		if q.sizes[upload.relayIndex]+upload.Size() > maxQueuedUploadSize/len(q.sizes) {
+		if q.sizes[upload.relayIndex]+upload.Size() > q.account.GetSize()/queueCount/len(q.sizes) || !q.account.TryAcquire(upload.Size()) {
 			q.Runtime.CountDrop("upload_queue_full")
 			continue
 		}
@@ -73,6 +74,9 @@ func (q *uploadQueue) takeAll() (uploads []queuedUpload) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	uploads, q.uploads = q.uploads, nil
+	for _, size := range q.sizes {
+		q.account.Release(size)
+	}
 	clear(q.sizes)
 	return uploads
 }
@@ -93,6 +97,7 @@ func (q *uploadQueue) takeCalled(open recovery.OpenCalls) (called []queuedUpload
 			q.Runtime.CountDrop("upload_without_call")
 		}
 		q.sizes[upload.relayIndex] -= upload.Size()
+		q.account.Release(upload.Size())
 		return true
 	})
 	return called
