@@ -59,22 +59,22 @@ const (
 
 	// BlockLifetime is how long a server keeps a verified block in memory, unless RecentBlocks is exceeded.
 	BlockLifetime = 60 * time.Second
-	// pipelineDuration is the time from a block's first row to its certificate that the dispersal window covers.
-	pipelineDuration = 3 * time.Second
-	// maxDispersalWindow is what a relay can decode at once within ResidentLimit.
-	maxDispersalWindow = 4 * largestBlock
+	// DispersalWindow bounds the padded lengths of the blocks that the producer has in flight. It covers 3 s at 32 MiB/s.
+	// It is also the size of every server's Decoders, so the servers of a quorum never wait for memory.
+	DispersalWindow = 3 * largestBlock
 )
 
 // The sizes of the shares that depend on no limit of the network.
 const (
-	SendQueueSize      = 128 * mebibyte
-	ReceiveWindowSize  = 64 * mebibyte
+	SendQueueSize = 128 * mebibyte
+	// ReceiveWindowSize must be equal at both ends of a link.
+	ReceiveWindowSize  = 256 * mebibyte
 	MemberReplySize    = 96 * mebibyte
 	AnonymousReplySize = 64 * mebibyte
 	HeldReplySize      = 96 * mebibyte
 	OutboxSize         = 128 * mebibyte
-	// PendingSize holds two of the largest dispersal windows. It also bounds the blocks whose rows the producer holds.
-	PendingSize   = 2 * maxDispersalWindow
+	// PendingSize covers 8 s at 32 MiB/s. It also bounds the blocks whose rows the producer holds.
+	PendingSize   = 8 * largestBlock
 	ExtendingSize = 2 * largestBlock
 )
 
@@ -91,7 +91,7 @@ func Derive(network *roster.Network, role roster.Role) Sizes {
 		sizes[SendQueues] *= 2 // It queues the rows of a whole window, which it holds anyway.
 		return sizes
 	}
-	sizes[Decoders] = GetDispersalWindow(network)
+	sizes[Decoders] = DispersalWindow
 	// A server receives up to 8/3 of the burst.
 	sizes[SavedRows] = clamp(load.BurstSize/3*10, 2*largestBlock, 5*largestBlock)
 	// Padding can double a block.
@@ -106,10 +106,4 @@ func Derive(network *roster.Network, role roster.Role) Sizes {
 		sizes[HeldReplies], sizes[PendingReplies], sizes[Bundles], sizes[Outboxes] = HeldReplySize, 64*mebibyte, 192*mebibyte, OutboxSize
 	}
 	return sizes
-}
-
-// GetDispersalWindow returns the bound on the padded lengths of the blocks that the producer has in flight.
-// It is also the size of every server's Decoders, so the servers of a quorum never wait for memory.
-func GetDispersalWindow(network *roster.Network) int {
-	return clamp(GetMaxLoad(network).getSustainedSize(pipelineDuration), 3*largestBlock, maxDispersalWindow)
 }

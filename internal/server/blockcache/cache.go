@@ -104,17 +104,27 @@ func (c *Cache) insertBlock(block *Block) {
 	}
 }
 
-// evictLocked enforces the budget of one class of blocks. It evicts uncertified
-// blocks before certified ones, the oldest first, and never the newest.
+// evictLocked enforces the budget of one class of blocks. It evicts the oldest first, and never the newest.
+// Uncertified blocks go before certified ones while they hold over a third of the budget, so that those in flight stay.
 func (c *Cache) evictLocked(isHistorical bool) {
 	excessBytes, excessCount := -maxRecentBytes, -maxCachedCount
 	if isHistorical {
 		excessBytes = -c.maxHistoricalBytes
 	}
+	uncertifiedExcessBytes, uncertifiedExcessCount := excessBytes/3, excessCount/3
 	for _, block := range c.blocks {
 		if block.IsHistorical == isHistorical {
 			excessBytes += block.getSize()
 			excessCount++
+		}
+	}
+	if excessBytes <= 0 && excessCount <= 0 {
+		return
+	}
+	for _, block := range c.blocks {
+		if block.IsHistorical == isHistorical && !c.isCertifiedLocked(block) {
+			uncertifiedExcessBytes += block.getSize()
+			uncertifiedExcessCount++
 		}
 	}
 	newest := c.blocks[len(c.blocks)-1]
@@ -123,9 +133,11 @@ func (c *Cache) evictLocked(isHistorical bool) {
 			if excessBytes <= 0 && excessCount <= 0 || block.IsHistorical != isHistorical || block == newest {
 				return false
 			}
-			if !evictsCertified && c.isCertifiedLocked(block) {
+			if !evictsCertified && (block.isCertified || uncertifiedExcessBytes <= 0 && uncertifiedExcessCount <= 0) {
 				return false
 			}
+			uncertifiedExcessBytes -= block.getSize()
+			uncertifiedExcessCount--
 			excessBytes -= block.getSize()
 			excessCount--
 			return true

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/store/ledger"
@@ -109,7 +108,6 @@ type Limiter struct {
 	exemptFlag   ledger.Flags
 	wasCertified func(header.Hash) bool
 	allowance    *recoveryAllowance
-	windowSize   int
 
 	mutex sync.Mutex
 	// Recovered blocks, which lie below the head, do not take the tokens of new ones.
@@ -125,7 +123,6 @@ func New(network *roster.Network, role roster.Role, records *ledger.Ledger, wasC
 		exemptFlag:      ledger.FlagCertified,
 		wasCertified:    wasCertified,
 		allowance:       newRecoveryAllowance(network),
-		windowSize:      budget.GetDispersalWindow(network),
 		newBlocks:       newBlockBudget(network, network.BurstBlockCount),
 		recoveredBlocks: newBlockBudget(network, HeaderBurst),
 	}
@@ -161,16 +158,16 @@ func (l *Limiter) findAccountLocked(hash header.Hash) *blockAccount {
 }
 
 // openAccountLocked returns the block's account, and charges the header if it is new.
-func (l *Limiter) openAccountLocked(buckets *blockBudget, blockHeader header.Header, now time.Time) *blockAccount {
+func (l *Limiter) openAccountLocked(budget *blockBudget, blockHeader header.Header, now time.Time) *blockAccount {
 	hash := blockHeader.Hash()
 	if account := l.findAccountLocked(hash); account != nil {
 		return account
 	}
 	account := &blockAccount{hash: hash, decoderSize: blockHeader.Commitment.Geometry().QuadrantSize()}
-	hasBlockToken, hasByteTokens := buckets.headerCount.drainTokens(now, 1), buckets.headerBytes.drainTokens(now, blockHeader.Commitment.BlockLength)
+	hasBlockToken, hasByteTokens := budget.headerCount.drainTokens(now, 1), budget.headerBytes.drainTokens(now, blockHeader.Commitment.BlockLength)
 	if hasBlockToken && hasByteTokens {
 		account.priorityExpiry = now.Add(priorityDuration)
-		account.hasMargin = l.addAwaitedLocked(account) && buckets.headerCount.hasHalfOfSlack(now) && buckets.headerBytes.hasHalfOfSlack(now)
+		account.hasMargin = l.addAwaitedLocked(account) && budget.headerCount.hasHalfOfSlack(now) && budget.headerBytes.hasHalfOfSlack(now)
 	}
 	l.accounts = append(slices.Delete(l.accounts, 0, max(0, len(l.accounts)+1-maxAccountCount)), account)
 	return account
@@ -178,49 +175,49 @@ func (l *Limiter) openAccountLocked(buckets *blockBudget, blockHeader header.Hea
 
 // ChargeHeader decides whether a new, verified header is paced.
 func (l *Limiter) ChargeHeader(blockHeader header.Header) {
-	if buckets := l.selectBudget(blockHeader); buckets != nil {
+	if budget := l.selectBudget(blockHeader); budget != nil {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		l.openAccountLocked(buckets, blockHeader, time.Now())
+		l.openAccountLocked(budget, blockHeader, time.Now())
 	}
 }
 
 // AdmitData reports whether this node may keep and forward the block's data, and whether the block has priority.
 func (l *Limiter) AdmitData(blockHeader header.Header) (isAdmitted, hasPriority bool) {
-	buckets := l.selectBudget(blockHeader)
-	if buckets == nil {
+	budget := l.selectBudget(blockHeader)
+	if budget == nil {
 		return true, true
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now, blockLength := time.Now(), blockHeader.Commitment.BlockLength
-	hasPriority = l.hasPriorityLocked(l.openAccountLocked(buckets, blockHeader, now), now)
-	if !hasPriority && buckets.receivedBytes.getDelay(now, blockLength) > 0 {
+	hasPriority = l.hasPriorityLocked(l.openAccountLocked(budget, blockHeader, now), now)
+	if !hasPriority && budget.receivedBytes.getDelay(now, blockLength) > 0 {
 		return false, false
 	}
-	buckets.receivedBytes.chargeTokens(now, blockLength)
+	budget.receivedBytes.chargeTokens(now, blockLength)
 	return true, hasPriority
 }
 
 // AdmitBlock reports whether this node may decode or reject the block of a verified header now. If not, the block
 // keeps its position in the queue. size is that of the block, or of the fraud proof that stands for it.
 func (l *Limiter) AdmitBlock(blockHeader header.Header, size int) bool {
-	buckets := l.selectBudget(blockHeader)
-	if buckets == nil {
+	budget := l.selectBudget(blockHeader)
+	if budget == nil {
 		return true
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now, size := time.Now(), min(size, blockHeader.Commitment.BlockLength)
-	account := l.openAccountLocked(buckets, blockHeader, now)
+	account := l.openAccountLocked(budget, blockHeader, now)
 	var delay time.Duration
 	if !l.hasPriorityLocked(account, now) {
-		delay = max(buckets.decodedCount.getDelay(now, 1), buckets.decodedBytes.getDelay(now, size))
+		delay = max(budget.decodedCount.getDelay(now, 1), budget.decodedBytes.getDelay(now, size))
 	}
-	hasDebt := buckets.decodedCount.TokensAt(now) < 0 || buckets.decodedBytes.TokensAt(now) < 0
+	hasDebt := budget.decodedCount.TokensAt(now) < 0 || budget.decodedBytes.TokensAt(now) < 0
 	if account.decodeTime.IsZero() && (delay <= maxReservationDelay || !hasDebt) {
-		buckets.decodedCount.chargeTokens(now, 1)
-		buckets.decodedBytes.chargeTokens(now, size)
+		budget.decodedCount.chargeTokens(now, 1)
+		budget.decodedBytes.chargeTokens(now, size)
 		account.decodeTime = now.Add(delay)
 	}
 	account.isAdmitted = !account.decodeTime.IsZero() && !now.Before(account.decodeTime)

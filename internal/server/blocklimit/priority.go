@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
@@ -29,11 +30,11 @@ func (l *Limiter) addAwaitedLocked(account *blockAccount) (isAnnounceable bool) 
 	for _, other := range l.awaited {
 		decoderBytes += other.decoderSize
 	}
-	if len(l.awaited) == maxAwaitedCount || decoderBytes > maxAwaitedWindowCount*l.windowSize {
+	if len(l.awaited) == maxAwaitedCount || decoderBytes > maxAwaitedWindowCount*budget.DispersalWindow {
 		return false
 	}
 	l.awaited = append(l.awaited, account)
-	return len(l.awaited) <= maxAnnouncedCount && decoderBytes <= l.windowSize
+	return len(l.awaited) <= maxAnnouncedCount && decoderBytes <= budget.DispersalWindow
 }
 
 // hasPriorityLocked reports whether the block of account takes its tokens even from empty buckets.

@@ -31,7 +31,7 @@ const (
 	phaseReleased
 )
 
-// window decides when blocks start. The blocks in flight never exceed budget.GetDispersalWindow, and
+// window decides when blocks start. The blocks in flight never exceed budget.DispersalWindow, and
 // one leaves only when a quorum of storage nodes has no further use for its memory, or by removeBlock.
 // It reads no clock and sends nothing. See journal/pipeline-by-credit.md.
 type window struct {
@@ -120,7 +120,7 @@ func (w *window) startNextBlock(now time.Time) *outgoingBlock {
 	}
 	if usedBytes == 0 {
 		w.lastProgress = now
-	} else if usedBytes+next.plan.geometry.QuadrantSize() > budget.GetDispersalWindow(w.network) || !w.hasQuorum || now.Before(w.resumeTime) {
+	} else if usedBytes+next.plan.geometry.QuadrantSize() > budget.DispersalWindow || !w.hasQuorum || now.Before(w.resumeTime) {
 		return nil
 	}
 	next.phase = phaseInFlight

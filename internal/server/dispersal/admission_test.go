@@ -128,7 +128,7 @@ func TestDecodersWithoutValidDataDoNotExcludeABlock(t *testing.T) {
 			c.sendFromProducer(target, dispersalproto.KindCells, append(dispersalproto.EncodeCells(largest), invalidCell...))
 		}
 		c.waitForNodes("bounded decoders", 0, func(n *testNode) bool {
-			return c.readMetric(n, "decoder_bytes") <= budget.GetDispersalWindow(c.network)
+			return c.readMetric(n, "decoder_bytes") <= budget.DispersalWindow
 		})
 		block := c.newBlock(1, smallBlockLength)
 		c.sender.Disperse(block.header, block.extended, 0)

@@ -35,7 +35,7 @@ func TestQueuedBlocksAreRejectedAfterTheirDecodersWereEvicted(t *testing.T) {
 		c.hub.Partition([]roster.NodeID{producerID, target.runtime.Self})
 		c.nodes = c.nodes[:1]
 		blocks := c.queueCorruptBlocks(target)
-		for variant := range budget.GetDispersalWindow(c.network) / square.MaxBlockLength { // Their decoders take the whole budget.
+		for variant := range budget.DispersalWindow / square.MaxBlockLength { // Their decoders take the whole budget.
 			withheld := c.signHeader(6, variant)
 			c.sendFromProducer(target, dispersalproto.KindCells, append(dispersalproto.BlockPrefix{Header: withheld}.Encode(), make([]byte, withheld.Commitment.Geometry().ProvenCellSize())...))
 		}
