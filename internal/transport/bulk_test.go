@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/transport"
 	"github.com/baltra/dasnet/internal/transport/netem"
@@ -13,7 +14,7 @@ import (
 
 func TestStalledBulkHandlerDelaysNoControlMessage(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *cluster) {
-		const messageSize, messageCount, windowSize = 64 << 10, 512, (64 << 20) / 12
+		const messageSize, messageCount, windowSize = 64 << 10, 512, (budget.ReceiveWindowSize) / 12
 		receiver, resume := c.newNode(0), make(chan struct{})
 		var handledCount atomic.Int64
 		receiver.Handle(kindCustom, messageSize, func(_ roster.NodeID, payload []byte) error {
