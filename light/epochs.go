@@ -59,6 +59,22 @@ func (n *Node) getDialer(epochNumber uint32) *lightlink.Dialer {
 	return e.dialers[epochNumber]
 }
 
+// findSharedConn returns a session of another epoch with the same relay, or nil. It requires stepMutex.
+func (n *Node) findSharedConn(relay follower.Relay) lightlink.Conn {
+	getLinkKey := func(relay follower.Relay) [32]byte {
+		network, _ := n.epochs.chain.GetNetwork(relay.Epoch)
+		return network.Relays[relay.Index].LinkKey
+	}
+	for other, l := range n.links {
+		if other.Epoch != relay.Epoch && getLinkKey(other) == getLinkKey(relay) {
+			if conn := l.getOpenConn(); conn != nil {
+				return conn
+			}
+		}
+	}
+	return nil
+}
+
 // startFetch downloads the links that follow the node's chain from source. It requires stepMutex.
 func (n *Node) startFetch(source follower.Relay) {
 	e := &n.epochs

@@ -3,8 +3,10 @@ package light_test
 import (
 	"context"
 	"errors"
+	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -45,6 +47,36 @@ func TestNodeFollowsServersThatAgreeOnTransitions(t *testing.T) {
 			status := paused.GetStatus()
 			return status.FirstHeight == 1 && status.AvailableThrough == head && status.Epoch == 3
 		})
+	})
+}
+
+func TestNodeOpensNoConnectionToARelayThatStays(t *testing.T) {
+	setInterval := func(parameters *roster.Parameters) { parameters.MinBlockInterval = time.Second }
+	clustertest.RunTest(t, 6, 6, setInterval, func(t *testing.T, c *clustertest.Cluster) {
+		root := c.Chain.Root()
+		c.Start(root.ListMembers()...)
+		c.WaitUntilReady(root)
+		var dialCount atomic.Int32
+		node, err := light.Start(light.Config{Network: root, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			dialCount.Add(1)
+			return c.Dial(ctx, network, address)
+		}})
+		c.RequireNoError(err)
+		t.Cleanup(node.Close)
+		time.Sleep(10 * time.Second)
+		c.CertifyBlocks(1, 1)
+		dialCount.Store(0)
+		head := uint64(1)
+		for range 2 { // The second transition begins after the first epoch has retired.
+			next := c.Change(epochtest.Edit{LeadHeights: 16})
+			c.CertifyBlocks(head+1, next.FirstHeight)
+			head = next.FirstHeight
+			time.Sleep(3 * time.Minute)
+		}
+		c.CertifyBlocks(head+1, head+1)
+		if status := node.GetStatus(); status.FirstHeight != 1 || status.AvailableThrough != head+1 || dialCount.Load() != 2 {
+			t.Errorf("status = %+v after %d dials, expected height %d and one download of each link", status, dialCount.Load(), head+1)
+		}
 	})
 }
 

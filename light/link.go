@@ -15,7 +15,7 @@ import (
 // maxQueuedMessageCount is the backlog at which an entry that does not read is disconnected.
 const maxQueuedMessageCount = 64
 
-// link is the connection to one relay.
+// link is the session with one relay in one epoch.
 type link struct {
 	node  *Node
 	relay follower.Relay
@@ -35,9 +35,18 @@ func (n *Node) startLink(relay follower.Relay, isStandby bool) *link {
 	if isStandby {
 		dial = dialer.DialStandby
 	}
+	shared := n.findSharedConn(relay)
 	n.goroutines.Go(func() {
 		defer cancel()
-		conn, err := dial(ctx, relay.Index)
+		var conn lightlink.Conn
+		var err error
+		if shared != nil {
+			conn, err = dialer.OpenSession(ctx, shared)
+		}
+		// Only the answer to a hello says why a relay refuses an epoch.
+		if conn == nil && !errors.Is(err, context.DeadlineExceeded) {
+			conn, err = dial(ctx, relay.Index)
+		}
 		if err != nil {
 			l.reportFailure(err)
 			return
@@ -63,6 +72,16 @@ func (l *link) setConn(conn lightlink.Conn) bool {
 		l.node.goroutines.Go(l.writeMessages)
 	}
 	return true
+}
+
+// getOpenConn returns nil unless the link is open.
+func (l *link) getOpenConn() lightlink.Conn {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isClosed {
+		return nil
+	}
+	return l.conn
 }
 
 // awaitMessage leaves the next message to a new goroutine, because a step grows the stack, which an idle connection would keep.

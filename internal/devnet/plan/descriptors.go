@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/baltra/dasnet/internal/devnet/scenario"
 	"github.com/baltra/dasnet/internal/sampler"
@@ -19,13 +20,33 @@ const (
 	spareDescriptorsPerLight = 2
 )
 
-// countConnectionsPerLight returns the number of standing connections of a light node, which may have those of all epochs at once.
+// countConnectionsPerLight returns the mean number of standing connections of a light node, which may have those of all
+// epochs at once. Its epochs share the connection to a relay that stays, so only a relay that joins or leaves adds one.
 func (plan *Plan) countConnectionsPerLight() int {
-	count := sampler.GetConnectionCount(plan.Timeline.Network.RelayCount)
+	previous := plan.Timeline.GetMembers(scenario.FirstEpoch)[scenario.RoleRelay]
+	count := sampler.GetConnectionCount(len(previous))
 	for _, transition := range plan.Timeline.Transitions {
-		count += sampler.GetConnectionCount(len(transition.Members[scenario.RoleRelay]))
+		relays := transition.Members[scenario.RoleRelay]
+		stayingCount := len(slices.DeleteFunc(slices.Clone(relays), func(index int) bool { return !slices.Contains(previous, index) }))
+		sharedCount := min(sampler.GetConnectionCount(len(previous))*stayingCount/len(previous), sampler.GetConnectionCount(len(relays))*stayingCount/len(relays))
+		// A relay that stays can also enter or leave the node's preferred ones.
+		if count += sampler.GetConnectionCount(len(relays)) - sharedCount; stayingCount < max(len(previous), len(relays)) {
+			count++
+		}
+		previous = relays
 	}
 	return count
+}
+
+// countConnectionsPerRelay returns the connections of light nodes to one relay while a third of the relays are down.
+func (plan *Plan) countConnectionsPerRelay() (count int) {
+	timeline := plan.Timeline
+	for number := uint32(scenario.FirstEpoch); number <= timeline.GetLastEpoch(); number++ {
+		relayCount := len(timeline.GetMembers(number)[scenario.RoleRelay])
+		count = max(count, timeline.Network.LightCount*sampler.GetConnectionCount(relayCount)/(relayCount*2/3))
+	}
+	// Even if every other relay is replaced, a sixth more nodes prefer it in one of two epochs than in one.
+	return count + count*len(timeline.Transitions)/6
 }
 
 func (plan *Plan) countDescriptorsPerLight() int {
@@ -51,7 +72,7 @@ func (plan *Plan) CheckOpenFileLimit(host Host, maxOpenFiles int) error {
 			name, host.Name, requiredCount, connectionCount, maxOpenFiles)
 	}
 	network := plan.Timeline.Network
-	clientCount := network.LightCount * plan.countConnectionsPerLight() / (network.RelayCount * 2 / 3)
+	clientCount := plan.countConnectionsPerRelay()
 	for _, server := range host.Servers {
 		connectionCount := (network.StorageCount + network.RelayCount) * (1 + len(plan.Timeline.Transitions))
 		if server.Role == scenario.RoleRelay {

@@ -78,7 +78,31 @@ func (d *Dialer) dial(ctx context.Context, relayIndex int, isStandby bool) (Conn
 	if err := d.newerRelays.recordDial(relayIndex, len(d.network.Relays), err); err != nil {
 		return nil, err
 	}
-	return conn, nil
+	return newFirstSession(conn, nil), nil
+}
+
+// OpenSession adds a session of the Dialer's epoch to the connection of shared, an unwrapped result of any epoch's Dialer. The relay
+// must have the same link key in both epochs. If it does not answer within 10 s, the whole connection is closed.
+func (d *Dialer) OpenSession(ctx context.Context, shared Conn) (Conn, error) {
+	m := shared.(*session).multiplexer
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.waitForWritesLocked() // The relay requires consecutive IDs.
+	if len(m.sessions) == 0 || m.nextID == controlID {
+		return nil, errors.New("the connection is closed, or has used all session IDs")
+	}
+	opened := m.addSessionLocked()
+	m.assignReaderLocked()
+	defer context.AfterFunc(ctx, func() { _ = opened.Close() })()
+	defer time.AfterFunc(handshakeTimeout, func() { m.fail(context.DeadlineExceeded) }).Stop()
+	_ = m.writeLocked(controlID, d.preamble.digest.Append([]byte{operationOpen, opened.id})) // A failure closes opened.
+	for !opened.isAccepted && opened.err == nil {
+		m.waitLocked()
+	}
+	if !opened.isAccepted {
+		return nil, fmt.Errorf("open a session: %w", opened.err)
+	}
+	return opened, nil
 }
 
 func (d *Dialer) dialRelay(ctx context.Context, relay *roster.Member, isStandby bool) (*encryptedConn, error) {

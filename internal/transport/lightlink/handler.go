@@ -3,6 +3,7 @@
 package lightlink
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/hex"
 	"net/http"
@@ -47,6 +48,8 @@ type endpoint struct {
 	digest  roster.Digest
 	linkKey noise.DHKey
 	serve   func(Conn)
+	// handleOpen is that of the connections whose hello names this epoch.
+	handleOpen func(*session, []byte)
 }
 
 // hello is a light node's first message.
@@ -71,8 +74,8 @@ func NewHandler(network *roster.Network, key *roster.PrivateKey, serve func(Conn
 	return h
 }
 
-// AddEpoch accepts the light nodes of network until removeEpoch is called. After each handshake
-// it calls serve, and closes the connection when serve returns. serve runs on a
+// AddEpoch accepts the light nodes of network until removeEpoch is called. For each session
+// it calls serve, and closes the session when serve returns. serve runs on a
 // new goroutine that outlives ServeHTTP, which frees the HTTP server's buffers;
 // limit, close and await connections there. key must be a relay's key.
 func (h *Handler) AddEpoch(network *roster.Network, key *roster.PrivateKey, serve func(Conn)) (removeEpoch func()) {
@@ -80,6 +83,7 @@ func (h *Handler) AddEpoch(network *roster.Network, key *roster.PrivateKey, serv
 		network: network, digest: network.ComputeDigest(), serve: serve,
 		linkKey: noise.DHKey{Private: key.Link.Bytes(), Public: key.Link.PublicKey().Bytes()},
 	}
+	added.handleOpen = func(opened *session, digest []byte) { h.handleOpen(added.linkKey.Public, opened, digest) }
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.endpoints = append(h.endpoints, added)
@@ -107,11 +111,11 @@ func (h *Handler) findEndpoint(digest roster.Digest) (found *endpoint, refusal [
 }
 
 // waitForTurn returns the answer that refuses a light node for which the relay has no time, or nil.
-func (h *Handler) waitForTurn(request *http.Request, isStandby bool) (refusal []byte) {
+func (h *Handler) waitForTurn(remoteAddress string, isStandby bool) (refusal []byte) {
 	if h.options.WaitForTurn == nil {
 		return nil
 	}
-	retryDelay := h.options.WaitForTurn(request.RemoteAddr, isStandby)
+	retryDelay := h.options.WaitForTurn(remoteAddress, isStandby)
 	if retryDelay <= 0 {
 		return nil
 	}
@@ -131,7 +135,7 @@ func (h *Handler) serveLinks(writer http.ResponseWriter, request *http.Request, 
 	if h.options.ListLinks != nil {
 		links = h.options.ListLinks(uint32(epoch))
 	}
-	if len(links) > 0 && h.waitForTurn(request, false) != nil {
+	if len(links) > 0 && h.waitForTurn(request.RemoteAddr, false) != nil {
 		http.Error(writer, "the relay is busy", http.StatusServiceUnavailable)
 		return
 	}
@@ -150,7 +154,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		sendMessages(writer, request, refusal)
 		return
 	}
-	if refusal := h.waitForTurn(request, query.Has(standbyParameter)); refusal != nil {
+	if refusal := h.waitForTurn(request.RemoteAddr, query.Has(standbyParameter)); refusal != nil {
 		sendMessages(writer, request, refusal)
 		return
 	}
@@ -180,10 +184,44 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		socket.close()
 		return
 	}
-	go func() {
-		defer socket.close()
-		hello.endpoint.serve(conn)
-	}()
+	first := newFirstSession(conn, hello.endpoint.handleOpen)
+	first.servedCount++
+	go h.serveSession(first, hello.endpoint)
+}
+
+// handleOpen starts a further session on a connection that has authenticated linkKey. It requires the mutex of opened.
+func (h *Handler) handleOpen(linkKey []byte, opened *session, encodedDigest []byte) {
+	reader := wire.NewReader(encodedDigest)
+	target, _ := h.findEndpoint(roster.ReadDigest(reader))
+	if reader.Finish() != nil || target == nil || !bytes.Equal(target.linkKey.Public, linkKey) || int(opened.servedCount) >= h.countEpochs(linkKey) {
+		h.options.CountDrop("client_mismatch")
+		go opened.Close()
+		return
+	}
+	opened.servedCount++
+	go h.serveSession(opened, target)
+}
+
+func (h *Handler) countEpochs(linkKey []byte) (count int) {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	for _, e := range h.endpoints {
+		if bytes.Equal(e.linkKey.Public, linkKey) {
+			count++
+		}
+	}
+	return count
+}
+
+// serveSession gives each further session a turn like a handshake, because its greeting and its quotas are those of a new connection.
+func (h *Handler) serveSession(s *session, target *endpoint) {
+	defer s.Close()
+	if s.id == 0 || h.waitForTurn(s.RemoteAddress(), true) == nil && s.writeMessage(controlID, []byte{operationAccept, s.id}) == nil {
+		target.serve(s)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.servedCount--
 }
 
 // parseHello compares the version and the network file, with no public-key operation. It returns

@@ -32,6 +32,8 @@ const (
 	// chunkSize is the plaintext size of every chunk but a message's last, which
 	// is shorter and may be empty.
 	chunkSize = noisecipher.MaxPlaintextSize
+	// chunkOverhead is the authentication tag and the ID of the session, which is the associated data.
+	chunkOverhead = noisecipher.TagSize + 1
 	// maxHeaderSize is the size of the longest WebSocket frame header.
 	maxHeaderSize = 14
 )
@@ -39,7 +41,7 @@ const (
 // DialFunc opens a connection, like net.Dialer.DialContext.
 type DialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
-// Conn carries messages in order. One goroutine may read while another writes.
+// Conn is the session of one epoch, which may share its connection. It carries messages in order. One goroutine may read while another writes.
 // Its errors never contain a socket address.
 type Conn interface {
 	// Read returns the next message, which is valid and writable until the next Read or
@@ -58,8 +60,8 @@ type Conn interface {
 	// RemoteAddress returns a light node's host:port, which must never be
 	// logged, or a relay's URL.
 	RemoteAddress() string
-	// Close unblocks Read and Write without waiting for the peer. It is
-	// idempotent and safe for concurrent use.
+	// Close unblocks Read and Write without waiting for the peer, or within 10 s if another
+	// session remains. It is idempotent and safe for concurrent use.
 	Close() error
 }
 
@@ -102,81 +104,46 @@ type encryptedConn struct {
 	socket                    socket
 	remoteAddress             string
 	sendCipher, receiveCipher *noise.CipherState
-	maxReadSize, maxWriteSize int
+	maxReadSize, maxWriteSize int32
 	readLimit                 atomic.Int32
-	// received holds the message last returned by Read. It is empty while Read waits.
+	// received holds the message that is being read.
 	received messageBuffer
 }
 
-func (c *encryptedConn) WaitForData() error {
-	c.received.release()
-	err := c.socket.waitForData()
-	if err != nil {
-		c.socket.close()
-	}
-	return err
-}
-
-func (c *encryptedConn) Read() ([]byte, error) {
-	c.received.release()
+// readMessage reads the next message into c.received, and returns the ID of its session.
+func (c *encryptedConn) readMessage() (sessionID uint8, _ error) {
 	for {
-		size, err := c.readChunk()
-		if c.countDrop != nil && errors.Is(err, errInvalidMessage) {
-			c.countDrop("client_protocol_error")
+		offset := len(c.received.data)
+		maxSize := min(int(cmp.Or(c.readLimit.Load(), c.maxReadSize))-offset, chunkSize) + chunkOverhead
+		if err := c.socket.readMessage(&c.received, maxSize); err != nil {
+			return 0, err
 		}
+		chunk := c.received.data[offset:]
+		idOffset := max(len(chunk)-1, 0)
+		plaintext, err := c.receiveCipher.Decrypt(chunk[:0], chunk[idOffset:], chunk[:idOffset])
 		if err != nil {
-			c.socket.close()
-			c.received.release()
-			return nil, err
+			return 0, fmt.Errorf("%w: decrypt chunk of %d bytes: %w", errInvalidMessage, len(chunk), err)
 		}
-		if size < chunkSize {
-			return c.received.data, nil
+		if c.received.data = c.received.data[:offset+len(plaintext)]; len(plaintext) < chunkSize {
+			return chunk[idOffset], nil
 		}
 	}
 }
 
-// readChunk appends one chunk's plaintext to c.received and returns its size.
-func (c *encryptedConn) readChunk() (int, error) {
-	offset := len(c.received.data)
-	maxSize := min(cmp.Or(int(c.readLimit.Load()), c.maxReadSize)-offset, chunkSize) + noisecipher.TagSize
-	if err := c.socket.readMessage(&c.received, maxSize); err != nil {
-		return 0, err
-	}
-	ciphertext := c.received.data[offset:]
-	plaintext, err := c.receiveCipher.Decrypt(ciphertext[:0], nil, ciphertext)
-	if err != nil {
-		return 0, fmt.Errorf("%w: decrypt chunk of %d bytes: %w", errInvalidMessage, len(ciphertext), err)
-	}
-	c.received.data = c.received.data[:offset+len(plaintext)]
-	return len(plaintext), nil
-}
-
-func (c *encryptedConn) Write(message []byte) error {
-	if len(message) > c.maxWriteSize {
-		return fmt.Errorf("message of %d bytes exceeds the limit of %d", len(message), c.maxWriteSize)
-	}
-	buffer := bufferpool.Get(maxHeaderSize + min(len(message), chunkSize) + noisecipher.TagSize)
+func (c *encryptedConn) writeMessage(sessionID uint8, message []byte) error {
+	buffer := bufferpool.Get(maxHeaderSize + min(len(message), chunkSize) + chunkOverhead)
 	defer buffer.Release()
 	for offset := 0; offset <= len(message); offset += chunkSize {
 		chunk := message[offset:min(offset+chunkSize, len(message))]
-		frame, err := c.sendCipher.Encrypt(buffer.Bytes[:maxHeaderSize], nil, chunk)
-		if err == nil {
-			err = c.socket.writeMessage(frame)
+		frame := buffer.Bytes[:maxHeaderSize+len(chunk)+chunkOverhead]
+		frame[len(frame)-1] = sessionID
+		if _, err := c.sendCipher.Encrypt(frame[:maxHeaderSize], frame[len(frame)-1:], chunk); err != nil {
+			return err
 		}
-		if err != nil {
-			c.socket.close()
+		if err := c.socket.writeMessage(frame); err != nil {
 			return err
 		}
 	}
-	return nil
-}
-
-func (c *encryptedConn) SetReadLimit(size int) { c.readLimit.Store(int32(min(size, c.maxReadSize))) }
-
-func (c *encryptedConn) RemoteAddress() string { return c.remoteAddress }
-
-func (c *encryptedConn) Close() error {
-	c.socket.close()
 	return nil
 }
 

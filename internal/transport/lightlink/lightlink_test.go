@@ -173,7 +173,7 @@ func TestSmallMessageTakesOneRead(t *testing.T) {
 	}
 }
 
-func getStream(conn Conn) *stream { return &conn.(*encryptedConn).socket.(*nativeSocket).stream }
+func getStream(conn Conn) *stream { return &conn.(*session).conn.socket.(*nativeSocket).stream }
 
 func writeClientFrames(client Conn, frames ...ws.Frame) (err error) {
 	for _, frame := range frames {
@@ -185,8 +185,9 @@ func writeClientFrames(client Conn, frames ...ws.Frame) (err error) {
 // Browsers and reverse proxies may fragment a message and send pings at any frame boundary.
 func TestFragmentsAreJoinedAndPingsAnswered(t *testing.T) {
 	client, server := startTCPRelay(t).connect(t)
-	ciphertext, err := client.(*encryptedConn).sendCipher.Encrypt(nil, nil, []byte("message"))
+	ciphertext, err := client.(*session).conn.sendCipher.Encrypt(nil, []byte{0}, []byte("message"))
 	requireError(t, err, nil)
+	ciphertext = append(ciphertext, 0)
 	requireError(t, writeClientFrames(client,
 		ws.NewPingFrame([]byte("before")),
 		ws.NewFrame(ws.OpBinary, false, ciphertext[:5]),
@@ -207,24 +208,24 @@ func TestFragmentsAreJoinedAndPingsAnswered(t *testing.T) {
 func TestInvalidUplinkClosesOnlyItsConnection(t *testing.T) {
 	relay := startTCPRelay(t)
 	otherClient, otherServer := relay.connect(t)
-	for expected, send := range map[string]func(*encryptedConn) error{
-		"exceeds the limit": func(c *encryptedConn) error {
-			c.maxWriteSize++
+	for expected, send := range map[string]func(*session) error{
+		"exceeds the limit": func(c *session) error {
+			c.conn.maxWriteSize++
 			return c.Write(make([]byte, MaxUplinkSize+1))
 		},
-		"decrypt chunk": func(c *encryptedConn) error { return c.socket.writeMessage(make([]byte, maxHeaderSize+5)) },
-		"expected binary": func(c *encryptedConn) error {
+		"decrypt chunk": func(c *session) error { return c.conn.socket.writeMessage(make([]byte, maxHeaderSize+5)) },
+		"expected binary": func(c *session) error {
 			return writeClientFrames(c, ws.NewTextFrame(nil))
 		},
-		"must be masked": func(c *encryptedConn) error {
+		"must be masked": func(c *session) error {
 			return ws.WriteFrame(getStream(c), ws.NewBinaryFrame(nil))
 		},
-		"closed with code 1001": func(c *encryptedConn) error {
+		"closed with code 1001": func(c *session) error {
 			return writeClientFrames(c, ws.NewCloseFrame(ws.NewCloseFrameBody(ws.StatusGoingAway, "")))
 		},
 	} {
 		client, server := relay.connect(t)
-		go func() { _ = send(client.(*encryptedConn)) }()
+		go func() { _ = send(client.(*session)) }()
 		_, err := server.Read()
 		requireErrorText(t, err, expected)
 		if _, err := client.Read(); err == nil {

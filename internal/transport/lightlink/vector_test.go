@@ -26,16 +26,16 @@ var vectors = []struct {
 		hello: "0601" + hex.EncodeToString(vectorDigest) +
 			"5dfedd3b6bd47f6fa28ee15d969d5bb0ea53774d488bdaf9df1c6e0124b3ef223f77198d0c6a93e6e2ad3981b4fc57af",
 		answer:   "00ac01b2209e86354fb853237b5de0f4fab13c7fcbf433a61c019369617fecf10b73e5700a6d227cbb8d5095da3f89fa7b",
-		uplink:   "b73bd29626c76692385ea7dd657a1df48b5247d2",
-		downlink: "bd3244e4fa0a58371d5a7275a24db6acb6f68213",
+		uplink:   "b73bd296ce925a4b07243ea85f137a62f390035800",
+		downlink: "bd3244e45334af93ed7b87b6eacc91dbf671b5ed00",
 	},
 	{
 		cipherID: cipherChaChaPoly, cipher: noise.CipherChaChaPoly,
 		hello: "0602" + hex.EncodeToString(vectorDigest) +
 			"5dfedd3b6bd47f6fa28ee15d969d5bb0ea53774d488bdaf9df1c6e0124b3ef22157bcb9e749edd9f880b3c42e2c45055",
 		answer:   "00ac01b2209e86354fb853237b5de0f4fab13c7fcbf433a61c019369617fecf10b9d8a045a39225498464759d22a7ae78f",
-		uplink:   "a22bca46adbde9ab41e33279f92f81adb5232d40",
-		downlink: "92e73acfdc7060d00ca29c5b3f6ad72db93245f0",
+		uplink:   "a22bca46e4361b03a8d9228d875dd32c05692e2500",
+		downlink: "92e73acf900b908a80e18c19d53b17c47ec5c69e00",
 	},
 }
 
@@ -92,8 +92,9 @@ func runVectorClient(t *testing.T, cipherID byte, socket *scriptedSocket) ([]byt
 	if err := dialer.readAnswer(client, state); err != nil {
 		return nil, err
 	}
-	requireError(t, client.Write([]byte("ping")), nil)
-	return client.Read()
+	first := newFirstSession(client, nil)
+	requireError(t, first.Write([]byte("ping")), nil)
+	return first.Read()
 }
 
 // The relay's side is computed from the specification with the library's own ciphers.
@@ -121,8 +122,9 @@ func TestTranscriptsMatchVectors(t *testing.T) {
 		requireError(t, err, nil)
 		answer, _, downlinkCipher, err := relay.WriteMessage([]byte{0}, nil)
 		requireError(t, err, nil)
-		downlink, err := downlinkCipher.Encrypt(nil, nil, []byte("pong"))
+		downlink, err := downlinkCipher.Encrypt(nil, []byte{0}, []byte("pong"))
 		requireError(t, err, nil)
+		downlink = append(downlink, 0)
 		compareHex("answer", answer, vector.answer)
 		compareHex("downlink", downlink, vector.downlink)
 
