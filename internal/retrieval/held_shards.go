@@ -2,11 +2,13 @@ package retrieval
 
 import (
 	"context"
+	"math/bits"
 	"slices"
 
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/transport"
 )
 
@@ -20,12 +22,13 @@ func RequestHeldShards(ctx context.Context, requester transport.Requester, node 
 	return reader.ReadUint32(), reader.Finish()
 }
 
-// IsLost reports whether the storage nodes prove that the absent ones cannot complete a certified block that a read has failed for:
-// all have answered, or more lack its shards than the third that need not sign and the third that may have old disks.
+// IsLost reports whether the storage nodes prove that a block cannot be read, even once the absent ones return:
+// all have answered and hold too few shards, or more lack its shards than the third that need not sign and the third that may have old disks.
 func (f *Fetcher) IsLost(ctx context.Context, hash header.Hash) bool {
 	restricted := *f
 	restricted.nodes = slices.DeleteFunc(slices.Clone(f.nodes), func(node roster.NodeID) bool { return node.Role != roster.RoleStorage })
 	var replyCount, lackingCount int
+	var allHeldShards uint32
 	return restricted.runQuery(ctx, query{
 		request:      request{kind: KindGetHeldShards, hash: hash},
 		maxReplySize: 4,
@@ -39,7 +42,8 @@ func (f *Fetcher) IsLost(ctx context.Context, hash header.Hash) bool {
 			if replyCount++; heldShards == 0 {
 				lackingCount++
 			}
-			return replyCount == len(restricted.nodes) || lackingCount >= f.network.StorageWitnessCount(), nil
+			allHeldShards |= heldShards
+			return replyCount == len(restricted.nodes) && bits.OnesCount32(allHeldShards) < square.RequiredShardCount || lackingCount >= f.network.StorageWitnessCount(), nil
 		},
 	}) == nil
 }

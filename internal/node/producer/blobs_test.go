@@ -46,11 +46,7 @@ func runBlobTest(t *testing.T, test func(*testing.T, *fixture)) {
 
 // newBlobRequest takes an empty key for none.
 func newBlobRequest(namespace, data, key string) *http.Request {
-	request := newRequest(http.MethodPost, "/v1/blobs/"+namespace, strings.NewReader(data))
-	if key != "" {
-		request.Header.Set("Idempotency-Key", key)
-	}
-	return request
+	return newKeyedRequest("/v1/blobs/"+namespace, data, key)
 }
 
 func (r reply) getReceipt() (receipt packer.Receipt) {

@@ -47,6 +47,33 @@ type setup struct {
 	hasVotingRelays bool
 	// standbyCount further producers are in the roster. The fixture starts only producer 0.
 	standbyCount int
+	route        route
+}
+
+// route selects how submitData, submitWithKey and submitWithoutReceipt reach the producer.
+type route struct {
+	isBlob bool
+	// isFrame makes a receipt fail at POST /put, for lack of a joint certificate. Otherwise the client disconnects.
+	isFrame bool
+}
+
+func (r route) getPath() string {
+	if r.isBlob {
+		return "/v1/blobs/alt-da"
+	}
+	return "/v1/blocks"
+}
+
+// runOnEveryRoute runs a test of unsent receipts with raw blocks and with blobs.
+func runOnEveryRoute(t *testing.T, s setup, test func(*testing.T, *fixture)) {
+	t.Parallel()
+	for name, selected := range map[string]route{"Block": {}, "BlockFrame": {isFrame: true}, "Blob": {isBlob: true}, "BlobFrame": {isBlob: true, isFrame: true}} {
+		t.Run(name, func(t *testing.T) {
+			s := s
+			s.route = selected
+			runCustomTest(t, s, test)
+		})
+	}
 }
 
 func setMaxBlockSize(size int) func(*roster.Network) {
@@ -84,7 +111,10 @@ func runCustomTest(t *testing.T, s setup, test func(*testing.T, *fixture)) {
 		s.options.CertifyTimeout = cmp.Or(s.options.CertifyTimeout, testCertifyTimeout)
 		network, keys := rostertest.NewNetworkWithProducers(t, 1+s.standbyCount, 6, storagetest.RelayCount)
 		f := &fixture{Cluster: storagetest.NewClusterOfNetwork(t, network, keys), t: t, setup: s}
-		if f.Network.MaxBlockSize = testMaxBlockSize; s.configure != nil {
+		if f.Network.MaxBlockSize = testMaxBlockSize; s.route == (route{isFrame: true}) {
+			f.Network.MaxBlockSize = 32 // No frame leaves room for an index, so each becomes a raw block.
+		}
+		if s.configure != nil {
 			s.configure(f.Network)
 		}
 		f.startServers(f.listServers(0, 6)...)
@@ -221,22 +251,31 @@ func (f *fixture) sendRequestTo(p *process, request *http.Request, expectedStatu
 
 func (f *fixture) submitData(data string, expectedStatus int, expectedHeight uint64) reply {
 	f.t.Helper()
-	result := f.sendRequest(newSubmission(data), expectedStatus)
+	result := f.sendRequest(newKeyedRequest(f.setup.route.getPath(), data, ""), expectedStatus)
 	if result.Height != expectedHeight {
 		f.t.Errorf("block %.20q has height %d, expected %d", data, result.Height, expectedHeight)
 	}
 	return result
 }
 
-func newKeyedSubmission(data, key string) *http.Request {
-	request := newSubmission(data)
-	request.Header.Set("Idempotency-Key", key)
+// newKeyedRequest sends no key if that is empty.
+func newKeyedRequest(path, data, key string) *http.Request {
+	request := newRequest(http.MethodPost, path, strings.NewReader(data))
+	if key != "" {
+		request.Header.Set("Idempotency-Key", key)
+	}
 	return request
+}
+
+func newKeyedSubmission(data, key string) *http.Request {
+	return newKeyedRequest("/v1/blocks", data, key)
 }
 
 func (f *fixture) submitWithKey(data, key string, expectedStatus int, expectedHeight uint64) reply {
 	f.t.Helper()
-	result := f.sendRequest(newKeyedSubmission(data, key), expectedStatus)
+	request := newKeyedRequest(f.setup.route.getPath(), data, key)
+	request.Header.Set("Idempotency-Key", key) // An empty one is sent too.
+	result := f.sendRequest(request, expectedStatus)
 	if result.Height != expectedHeight {
 		f.t.Errorf("block %.20q with key %q has height %d, expected %d", data, key, result.Height, expectedHeight)
 	}
@@ -251,10 +290,14 @@ func (lostClientContext) Err() error { return context.Canceled }
 // submitWithoutReceipt leaves a certified block with an unsent receipt, and returns after the certify timeout. key may be empty.
 func (f *fixture) submitWithoutReceipt(data, key string) {
 	f.t.Helper()
-	request := newSubmission(data).WithContext(lostClientContext{context.Background()})
-	if key != "" {
-		request.Header.Set("Idempotency-Key", key)
+	if f.setup.route.isFrame {
+		refusal := f.sendRequest(newKeyedRequest("/put", data, key), http.StatusServiceUnavailable)
+		if reason := refusal.recorder.Header().Get("Dasnet-Error"); !strings.Contains(reason, "joint certificate") {
+			f.t.Fatalf("reason is %q, expected the lack of a joint certificate", reason)
+		}
+		return
 	}
+	request := newKeyedRequest(f.setup.route.getPath(), data, key).WithContext(lostClientContext{context.Background()})
 	if reason := f.sendRequest(request, http.StatusServiceUnavailable).Error; !strings.Contains(reason, "ended before the receipt") {
 		f.t.Fatalf("reason is %q, expected the end of the request", reason)
 	}

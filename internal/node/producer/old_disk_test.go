@@ -34,7 +34,7 @@ func TestOldOrEmptyDiskContinuesAboveEveryHeader(t *testing.T) {
 }
 
 func TestKeySurvivesTheLossOfTheProducersDisk(t *testing.T) {
-	runProducerTest(t, func(t *testing.T, f *fixture) {
+	runOnEveryRoute(t, setup{}, func(t *testing.T, f *fixture) {
 		f.submitWithKey("block", "key", http.StatusOK, 1)
 		f.StopNodes(f.Storage[:2]...)
 		f.submitWithKey("block", "second", http.StatusOK, 2)
@@ -128,7 +128,7 @@ func TestBackupOfABlockInFlightDoesNotReuseItsReceipt(t *testing.T) {
 }
 
 func TestOldDiskDoesNotRenewAReceiptThatItsKeyHasReplaced(t *testing.T) {
-	runCustomTest(t, setup{configure: setRetention(2 * time.Minute)}, func(_ *testing.T, f *fixture) {
+	runOnEveryRoute(t, setup{configure: setRetention(2 * time.Minute)}, func(_ *testing.T, f *fixture) {
 		f.submitWithoutReceipt("block", "key")
 		oldDisk := f.copyDisk()
 		time.Sleep(f.Network.Retention / 4)
@@ -168,7 +168,7 @@ func TestHeightAndKeySurviveOldDisksOfAThirdOfEachRoleAndOfTheProducer(t *testin
 	for name, hasReceipt := range map[string]bool{"Receipt": true, "OnlyCertificate": false} {
 		for _, returning := range []roster.NodeID{{Role: roster.RoleStorage}, {Role: roster.RoleRelay}} {
 			t.Run(name+"/"+returning.String(), func(t *testing.T) {
-				runProducerTest(t, func(t *testing.T, f *fixture) {
+				runOnEveryRoute(t, setup{}, func(t *testing.T, f *fixture) {
 					if f.StopNodes(f.listServers(4, 6)...); hasReceipt {
 						f.submitWithKey("block", "key", http.StatusOK, 1)
 					} else {
@@ -183,6 +183,11 @@ func TestHeightAndKeySurviveOldDisksOfAThirdOfEachRoleAndOfTheProducer(t *testin
 					f.submitData("second", http.StatusServiceUnavailable, 0) // No running server has the header.
 					f.startServers(returning)
 					f.waitUntilProducerIsReady()
+					if f.setup.route.isBlob && returning.Role == roster.RoleRelay { // A blob's key is in the block, which only absent nodes have.
+						f.submitWithKey("other block", "key", http.StatusServiceUnavailable, 0)
+						f.startServers(f.Storage[:2]...)
+						time.Sleep(2 * time.Second)
+					}
 					f.submitWithKey("other block", "key", http.StatusUnprocessableEntity, 0)
 					f.submitData("second", http.StatusOK, 2)
 				})
@@ -315,7 +320,7 @@ func TestBlockMovesToANewHeightIfARecoveredBlockHasItsOwn(t *testing.T) {
 }
 
 func TestOldDiskDoesNotRenewAReceiptThatWasSentAndThenReplaced(t *testing.T) {
-	runCustomTest(t, setup{configure: setRetention(4 * time.Minute)}, func(_ *testing.T, f *fixture) {
+	runOnEveryRoute(t, setup{configure: setRetention(4 * time.Minute)}, func(_ *testing.T, f *fixture) {
 		f.submitWithoutReceipt("block", "key")
 		time.Sleep(time.Second)
 		oldDisk := f.copyDisk()
@@ -332,7 +337,7 @@ func TestOldDiskDoesNotRenewAReceiptThatWasSentAndThenReplaced(t *testing.T) {
 func TestRestoredCertificateGetsNoReceiptIfItsHeightWasReused(t *testing.T) {
 	for name, isRestarted := range map[string]bool{"Running": false, "Restarted": true} {
 		t.Run(name, func(t *testing.T) {
-			runProducerTest(t, func(_ *testing.T, f *fixture) {
+			runOnEveryRoute(t, setup{}, func(_ *testing.T, f *fixture) {
 				f.submitWithoutReceipt("block", "key")
 				time.Sleep(time.Second)
 				disk := f.copyDisk()
@@ -344,7 +349,7 @@ func TestRestoredCertificateGetsNoReceiptIfItsHeightWasReused(t *testing.T) {
 				if f.restartProducer(disk); isRestarted {
 					f.restartProducer(f.copyDisk())
 				}
-				request := newKeyedSubmission("block", "key")
+				request := newKeyedRequest(f.setup.route.getPath(), "block", "key")
 				f.sendRequest(request, http.StatusServiceUnavailable)
 				f.submitWithKey("block", "key", http.StatusOK, 2)
 			})
@@ -386,7 +391,7 @@ func TestHeightIsNotReusedIfOnlyAStorageQuorumCouldWrite(t *testing.T) {
 
 // A late receipt has a mixed quorum. Then a third of the storage nodes lose the renewal with their disks.
 func TestKeyOfALateReceiptSurvivesOldDisksOfAThird(t *testing.T) {
-	runCustomTest(t, setup{configure: setRetention(4 * time.Minute)}, func(t *testing.T, f *fixture) {
+	runOnEveryRoute(t, setup{configure: setRetention(4 * time.Minute)}, func(t *testing.T, f *fixture) {
 		for range 4 {
 			f.submitWithoutReceipt("block", "key")
 			time.Sleep(16 * time.Second)
@@ -414,7 +419,7 @@ func TestKeyOfALateReceiptSurvivesOldDisksOfAThird(t *testing.T) {
 
 // The block is certified while its producer is down, and the client retries after a quarter of the retention period.
 func TestKeyOfAnUnsentReceiptSurvivesTheLossOfTheDisk(t *testing.T) {
-	runCustomTest(t, setup{configure: setRetention(4 * time.Minute)}, func(t *testing.T, f *fixture) {
+	runOnEveryRoute(t, setup{configure: setRetention(4 * time.Minute)}, func(t *testing.T, f *fixture) {
 		for range 4 {
 			f.submitWithoutReceipt("block", "key")
 			time.Sleep(16 * time.Second)

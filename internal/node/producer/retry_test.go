@@ -94,17 +94,21 @@ func TestDeliveredReceiptIsNotReusedAfterCrash(t *testing.T) {
 func TestUnsentReceiptSurvivesRestarts(t *testing.T) {
 	for name, key := range map[string]string{"WithoutKey": "", "WithKey": "key"} {
 		t.Run(name, func(t *testing.T) {
-			runProducerTest(t, func(_ *testing.T, f *fixture) {
+			runOnEveryRoute(t, setup{}, func(_ *testing.T, f *fixture) {
 				f.submitWithoutReceipt("block", key)
 				f.restartProducer(f.copyDisk())
 				f.restartProducer(f.copyDisk())
+				height := uint64(1)
+				if key == "" && f.setup.route.isBlob { // Only a key names a blob across a restart.
+					height++
+				}
 				if key == "" {
-					f.submitData("block", http.StatusOK, 1)
+					f.submitData("block", http.StatusOK, height)
 				} else {
-					f.submitWithKey("block", key, http.StatusOK, 1)
+					f.submitWithKey("block", key, http.StatusOK, height)
 				}
 				f.restartProducer(f.copyDisk())
-				f.submitData("block", http.StatusOK, 2)
+				f.submitData("block", http.StatusOK, height+1)
 			})
 		})
 	}
@@ -124,7 +128,7 @@ func TestReceiptForDisconnectedClientIsNotDelivered(t *testing.T) {
 }
 
 func TestReceiptsExpire(t *testing.T) {
-	runCustomTest(t, setup{configure: setRetention(time.Minute)}, func(t *testing.T, f *fixture) {
+	runOnEveryRoute(t, setup{configure: setRetention(time.Minute)}, func(t *testing.T, f *fixture) {
 		f.submitWithKey("block", "first", http.StatusOK, 1)
 		f.submitWithoutReceipt("unsent", "")
 		f.submitWithKey("block", "second", http.StatusOK, 3)
@@ -154,7 +158,7 @@ func TestReceiptAgesFromItsCertificate(t *testing.T) {
 }
 
 func TestRetriesAndRestartsRenewAnUnsentReceiptAndItsKeyAgesFromItsDelivery(t *testing.T) {
-	runCustomTest(t, setup{configure: setRetention(2 * time.Minute)}, func(t *testing.T, f *fixture) {
+	runOnEveryRoute(t, setup{configure: setRetention(2 * time.Minute)}, func(t *testing.T, f *fixture) {
 		for range 3 {
 			f.submitWithoutReceipt("block", "key")
 			time.Sleep(16 * time.Second)
@@ -185,7 +189,7 @@ func TestReceiptDoesNotExpireWhileItsSubmissionWaits(t *testing.T) {
 }
 
 func TestUnsentReceiptOfAPrunedBlockIsAbandoned(t *testing.T) {
-	runProducerTest(t, func(_ *testing.T, f *fixture) {
+	runOnEveryRoute(t, setup{}, func(_ *testing.T, f *fixture) {
 		f.submitWithoutReceipt("block", "key")
 		// Only the servers get the shorter retention.
 		f.StopNodes(f.listServers(0, 6)...)
@@ -199,10 +203,18 @@ func TestUnsentReceiptOfAPrunedBlockIsAbandoned(t *testing.T) {
 }
 
 func TestCertifiedBlockThatServersLostGetsItsReceiptOnlyAfterANewDispersal(t *testing.T) {
-	runProducerTest(t, func(t *testing.T, f *fixture) {
+	runOnEveryRoute(t, setup{}, func(t *testing.T, f *fixture) {
 		f.submitWithoutReceipt("block", "key")
 		f.eraseServers(f.listServers(0, 6)...)
 		f.WaitUntilReady(f.Storage...)
+		if f.setup.route.isBlob { // A retry cannot supply its block.
+			f.submitWithKey("block", "key", http.StatusServiceUnavailable, 0)
+			f.submitWithKey("block", "key", http.StatusOK, 2)
+			if blobs := f.readBlobs(2, "alt-da"); len(blobs) != 1 {
+				t.Errorf("height 2 has %d blobs, expected 1", len(blobs))
+			}
+			return
+		}
 		f.submitWithKey("block", "key", http.StatusOK, 1)
 		extended, err := square.Extend([]byte("block"))
 		f.RequireNoError(err)

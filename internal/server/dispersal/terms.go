@@ -11,6 +11,10 @@ import (
 func (r *Replica) serveTerms() (err error) {
 	r.terms, err = term.NewServer(r.runtime, term.Ledger{
 		IsCurrent: r.syncer.IsCurrent, GetHead: r.ledger.Head, ListHeaders: r.listReportedHeaders, OnWriteFailure: r.events.OnTermWriteFailure,
+		GetGeneration: func() uint64 {
+			generation, _ := r.ledger.GetGeneration()
+			return generation
+		},
 	})
 	return err
 }
@@ -20,7 +24,7 @@ func (r *Replica) PersistTerm() error { return r.terms.PersistState() }
 
 func (r *Replica) listReportedHeaders(firstHeight uint64, limit int) (headers []term.ReportedHeader) {
 	for _, record := range r.listReportedRecords(firstHeight, limit) {
-		reported := term.ReportedHeader{Header: record.Header}
+		reported := term.ReportedHeader{Header: record.Header, MayHaveVotes: record.Verified}
 		if record.Certificate != nil {
 			reported.Age = max(r.ledger.GetAge(record), time.Second)
 		}

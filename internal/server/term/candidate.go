@@ -116,7 +116,7 @@ type Outcome struct {
 	IsDiskOld bool
 }
 
-// Elect makes one attempt to win the next term. The returned context ends with ctx, or with
+// Elect makes one attempt to win the next term. The returned context ends with ctx, with Resign, or with
 // the cause ErrSuperseded. Call Elect again only after an error or after that context has ended.
 func (c *Candidate) Elect(ctx context.Context, election Election) (context.Context, Outcome, error) {
 	c.isClaiming.Store(true)
@@ -202,6 +202,16 @@ func (c *Candidate) allocateHeights(ctx context.Context, claim Record, election 
 	ownAllocation, _ := c.getHeldAllocation()
 	outcome.IsDiskOld = state.Allocation.IsAfter(ownAllocation)
 	return outcome, nil
+}
+
+// Resign ends the held term with cause, so that the process runs another election.
+func (c *Candidate) Resign(cause error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.endTerm != nil {
+		c.endTerm(cause)
+		c.endTerm = nil
+	}
 }
 
 // Revise stores the next revision of the held allocation on a witness quorum.

@@ -69,7 +69,8 @@ func startCluster(t *testing.T) (candidate *Candidate, servers []*Server) {
 	for _, node := range network.ListNodes(roster.RoleStorage, roster.RoleRelay) {
 		startNode(node, func(runtime *service.Runtime) error {
 			server, err := NewServer(runtime, Ledger{
-				IsCurrent: func() bool { return true }, ListHeaders: func(uint64, int) []ReportedHeader { return nil },
+				GetGeneration: func() uint64 { return 0 },
+				IsCurrent:     func() bool { return true }, ListHeaders: func(uint64, int) []ReportedHeader { return nil },
 			})
 			servers = append(servers, server)
 			return err

@@ -18,6 +18,8 @@ type history struct {
 	headers      map[fingerprint]*knownHeader
 	reservations map[fingerprint]Reservation
 	reporters    roster.NodeSet
+	// firstTerms has the report.firstTerm of each storage node that has one.
+	firstTerms []uint64
 }
 
 // knownHeader is a verified header, and the ages that servers report for it.
@@ -26,6 +28,8 @@ type knownHeader struct {
 	storageAges []time.Duration
 	lowestAge   time.Duration
 	reportCount int
+	// verifierCount counts the storage nodes that have verified the block, among those whose firstTerm is at most its term.
+	verifierCount int
 }
 
 func newHistory(network *roster.Network, signed []header.Header, reservations []Reservation) *history {
@@ -73,12 +77,19 @@ func (h *history) addReport(node roster.NodeID, received report) error {
 			h.reservations[key] = reservation
 		}
 	}
-	ages := map[fingerprint]time.Duration{}
+	entries := map[fingerprint]ReportedHeader{}
 	for _, entry := range received.entries {
-		ages[entry.fingerprint] = entry.Age
+		entries[entry.fingerprint] = entry.ReportedHeader
 	}
-	for key, age := range ages {
-		h.headers[key].addAge(node, age)
+	hasFirstTerm := node.Role == roster.RoleStorage && received.firstTerm > 0
+	if hasFirstTerm {
+		h.firstTerms = append(h.firstTerms, received.firstTerm)
+	}
+	for key, entry := range entries {
+		known := h.headers[key]
+		if known.addAge(node, entry.Age); hasFirstTerm && received.firstTerm <= known.header.Term && entry.MayHaveVotes {
+			known.verifierCount++
+		}
 	}
 	h.reporters[node] = true
 	return nil
@@ -109,9 +120,12 @@ func (h *history) listReservations() []Reservation {
 
 // listHeaders returns the headers that some server has reported.
 func (h *history) listHeaders() (headers []ReportedHeader) {
+	faultCount := h.network.StorageFaultCount()
+	slices.Sort(h.firstTerms)
 	for _, known := range h.headers {
 		if known.reportCount > 0 {
-			headers = append(headers, ReportedHeader{known.header, known.getAge(h.network.StorageFaultCount())})
+			continuousCount, _ := slices.BinarySearch(h.firstTerms, known.header.Term+1)
+			headers = append(headers, ReportedHeader{known.header, known.getAge(faultCount), continuousCount-known.verifierCount <= faultCount})
 		}
 	}
 	return headers

@@ -43,7 +43,7 @@ const (
 	maxReportedCount     = 2 * HistoryLength
 	maxFingerprintCount  = 2 * (maxReportedCount + maxReservationCount)
 	maxReportRequestSize = 1 + maxRecordSize + 3*8 + 4 + 8*maxFingerprintCount
-	maxReportSize        = maxStateSize + 4 + maxReportedCount*(4+1+header.MaxSize) + 4 + maxReservationCount*reservationSize
+	maxReportSize        = maxStateSize + 8 + 4 + maxReportedCount*(4+2+header.MaxSize) + 4 + maxReservationCount*reservationSize
 )
 
 func encodeRecord(record Record) []byte { return record.appendTo([]byte{formatVersion}) }
@@ -140,6 +140,9 @@ type ReportedHeader struct {
 	Header header.Header
 	// Age is the time since the block's certificate or late receipt, or 0 without a certificate.
 	Age time.Duration
+	// MayHaveVotes means that the server has verified the block. In an Outcome it is false only
+	// if more than a third of the storage nodes prove that they never have, so that no certificate exists.
+	MayHaveVotes bool
 }
 
 // reportEntry has only a fingerprint in place of a header that the caller has.
@@ -149,16 +152,19 @@ type reportEntry struct {
 }
 
 type report struct {
-	state        State
+	state State
+	// firstTerm is the first whose claim the server has granted since it last started or lost a record, or 0.
+	// It has forgotten no block of that or a later term.
+	firstTerm    uint64
 	entries      []reportEntry
 	reservations []Reservation
 }
 
 func (r report) encode() []byte {
-	reply := wire.AppendList(r.state.appendTo(nil), r.entries, func(entry reportEntry, dst []byte) []byte {
+	reply := wire.AppendList(appendUint64s(r.state.appendTo(nil), r.firstTerm), r.entries, func(entry reportEntry, dst []byte) []byte {
 		hasHeader := entry.Header.Height > 0
-		dst = wire.AppendBool(binary.BigEndian.AppendUint32(dst, uint32(min(max(entry.Age/time.Second, 0), math.MaxUint32))), hasHeader)
-		if hasHeader {
+		dst = binary.BigEndian.AppendUint32(dst, uint32(min(max(entry.Age/time.Second, 0), math.MaxUint32)))
+		if dst = wire.AppendBool(wire.AppendBool(dst, entry.MayHaveVotes), hasHeader); hasHeader {
 			return entry.Header.Append(dst)
 		}
 		return appendUint64s(dst, uint64(entry.fingerprint))
@@ -168,9 +174,9 @@ func (r report) encode() []byte {
 
 func decodeReport(reply []byte) (report, error) {
 	reader := wire.NewReader(reply)
-	decoded := report{state: readState(reader)}
-	decoded.entries = wire.ReadList(reader, 4+1+8, func(reader *wire.Reader) (entry reportEntry) {
-		if entry.Age = time.Duration(reader.ReadUint32()) * time.Second; reader.ReadBool() {
+	decoded := report{state: readState(reader), firstTerm: reader.ReadUint64()}
+	decoded.entries = wire.ReadList(reader, 4+2+8, func(reader *wire.Reader) (entry reportEntry) {
+		if entry.Age, entry.MayHaveVotes = time.Duration(reader.ReadUint32())*time.Second, reader.ReadBool(); reader.ReadBool() {
 			entry.Header = header.Read(reader)
 			entry.fingerprint = getHashFingerprint(entry.Header.Hash())
 		} else {

@@ -27,6 +27,8 @@ var (
 type Ledger struct {
 	// IsCurrent reports whether the node has fetched the headers and the State of a start quorum, and lost no record since.
 	IsCurrent func() bool
+	// GetGeneration returns a number that changes when the node loses records.
+	GetGeneration func() uint64
 	// ListHeaders returns at most limit headers from firstHeight on, in ascending order of height.
 	ListHeaders func(firstHeight uint64, limit int) []ReportedHeader
 	// GetHead returns the highest certified height.
@@ -48,6 +50,8 @@ type Server struct {
 	// granted is the latest claim that this process has granted. A term that is known only from the disk or from
 	// peers is granted to nobody, because an earlier run may have granted it to another process.
 	granted Record
+	// firstTerm is that of a report while the ledger has firstTermGeneration.
+	firstTerm, firstTermGeneration uint64
 }
 
 // NewServer loads the State and registers its handlers on runtime.Mesh.
@@ -186,10 +190,11 @@ func (s *Server) storeRecord(from roster.NodeID, record Record) error {
 	if from.Role != roster.RoleProducer {
 		return fmt.Errorf("term request from %s, which is not a producer", from)
 	}
+	generation := s.ledger.GetGeneration()
 	if err := s.checkCurrent(); err != nil {
 		return err
 	}
-	if err := s.grantRecord(from, record); err != nil {
+	if err := s.grantRecord(from, record, generation); err != nil {
 		return err
 	}
 	return s.saveState()
@@ -203,7 +208,7 @@ func (s *Server) checkCurrent() error {
 	return nil
 }
 
-func (s *Server) grantRecord(from roster.NodeID, record Record) error {
+func (s *Server) grantRecord(from roster.NodeID, record Record, generation uint64) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	promised, isClaim := s.file.getState().GetPromisedTerm(), record.Revision == 0
@@ -218,7 +223,19 @@ func (s *Server) grantRecord(from roster.NodeID, record Record) error {
 	if isClaim {
 		s.granted = record
 	}
+	if isClaim && !isRepeated && (s.firstTerm == 0 || s.firstTermGeneration != generation) {
+		s.firstTerm, s.firstTermGeneration = record.Term, generation
+	}
 	return nil
+}
+
+func (s *Server) getFirstTerm() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.firstTermGeneration != s.ledger.GetGeneration() {
+		return 0
+	}
+	return s.firstTerm
 }
 
 // serveReport lists the headers only after the promise, so the server votes for no header of an earlier term that it omits.
@@ -252,5 +269,6 @@ func (s *Server) buildReport(request reportRequest) ([]byte, error) {
 			reply.reservations = append(reply.reservations, reservation)
 		}
 	}
+	reply.firstTerm = s.getFirstTerm()
 	return reply.encode(), s.checkCurrent() // The reads above may have met an I/O error.
 }

@@ -43,7 +43,7 @@ func TestLyingServersCannotMakeAKeyExpire(t *testing.T) {
 	signed := header.Sign(network, keys[producerID], 1, square.Commitment{BlockLength: 1})
 	learned := newHistory(network, nil, nil)
 	reportAge := func(node roster.NodeID, age time.Duration) time.Duration {
-		entry := reportEntry{ReportedHeader{signed, age}, getHashFingerprint(signed.Hash())}
+		entry := reportEntry{ReportedHeader{signed, age, true}, getHashFingerprint(signed.Hash())}
 		requireNoError(t, learned.addReport(node, report{entries: []reportEntry{entry, entry, entry}}))
 		return learned.listHeaders()[0].Age
 	}
@@ -80,7 +80,7 @@ func newTestServer(t *testing.T) *testServer {
 
 func (s *testServer) restart(t *testing.T, runtime *service.Runtime) {
 	var err error
-	s.Server, err = NewServer(runtime, Ledger{IsCurrent: func() bool { return s.isCurrent }})
+	s.Server, err = NewServer(runtime, Ledger{IsCurrent: func() bool { return s.isCurrent }, GetGeneration: func() uint64 { return 0 }})
 	requireNoError(t, err)
 }
 
@@ -135,12 +135,12 @@ func TestServerPromisesOnlyASignedTermWhileItIsCurrentAndCanWrite(t *testing.T) 
 
 func FuzzDecodeMessages(f *testing.F) {
 	state := State{Record{Term: 2}, Record{Term: 1, Revision: 1, Spans: []Span{{1, 1}}}}
-	entry := reportEntry{ReportedHeader: ReportedHeader{header.Header{Height: 1, Commitment: square.Commitment{BlockLength: 1}}, time.Second}}
+	entry := reportEntry{ReportedHeader: ReportedHeader{header.Header{Height: 1, Commitment: square.Commitment{BlockLength: 1}}, time.Second, true}}
 	f.Add(encodeRecord(state.Allocation))
 	f.Add(statusRequest{}.encode())
 	f.Add(status{7, state}.encode())
 	f.Add(reportRequest{claim: state.Claim, fingerprints: []fingerprint{1}}.encode())
-	f.Add(report{state, []reportEntry{entry, {fingerprint: 1}}, []Reservation{{Height: 1, Time: time.UnixMilli(1)}}}.encode())
+	f.Add(report{state, 1, []reportEntry{entry, {fingerprint: 1}}, []Reservation{{Height: 1, Time: time.UnixMilli(1)}}}.encode())
 	f.Add(surveyReply{producerID, state}.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		requireRoundTrip(t, data, decodeRecord, encodeRecord)

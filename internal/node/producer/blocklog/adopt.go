@@ -23,6 +23,7 @@ func (l *Log) AdoptKeys(network *roster.Network, outcome term.Outcome) {
 		}
 		if signed := reported.Header; signed.KeyDigest != (header.KeyDigest{}) && lifetime > 0 && l.findLocked(GetID(signed)) == nil {
 			block := newBlock(signed)
+			block.WasCertified = reported.Age > 0
 			_, signer := l.findSigner(block)
 			block.isForeign = signer != roster.NodeID{Role: roster.RoleProducer, Index: int(signed.ProducerIndex)}
 			l.insertMissingLocked(block, lifetime)

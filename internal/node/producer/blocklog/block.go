@@ -31,7 +31,7 @@ const (
 	StatePending
 	// StateCertified means that the block has a certificate, and that this disk has not sent its receipt.
 	StateCertified
-	// StateDelivered means that a connected client was answered with the receipt.
+	// StateDelivered means that a connected client was answered with the receipt of the block, or of one of its blobs.
 	StateDelivered
 	// StateRemoved means that the block was abandoned or has expired. Its bytes and its keys are new again.
 	StateRemoved
@@ -46,6 +46,8 @@ type Block struct {
 	Format header.PayloadFormat
 	// IsRestored means that an earlier process signed the block.
 	IsRestored bool
+	// WasCertified means that servers reported a certificate when an election adopted the block.
+	WasCertified bool
 	// SignedAt is when this process signed or restored the block, or else the time of its file.
 	SignedAt time.Time
 
@@ -57,7 +59,7 @@ type Block struct {
 
 	// fileMutex serializes the updates of the block's files. It is acquired before Log.mutex.
 	fileMutex    sync.Mutex
-	savedReceipt []byte // nil if unknown
+	savedReceipt receipt // zero if unknown
 
 	// The remaining fields are guarded by Log.mutex.
 	state State
@@ -68,10 +70,12 @@ type Block struct {
 	expiresAt time.Time
 	// waiterCount submissions wait for the receipt. See Log.AddWaiter.
 	waiterCount int
+	// sendingOffsets has an element for each call of MarkDelivered in progress.
+	sendingOffsets []int
 	// requiresKey means that the receipt may have been sent from another disk, so no submission without a key joins the block.
 	requiresKey bool
 	hasFile     bool  // whether its block file may exist
-	err         error // why the block was removed
+	err         error // why no further receipt may be sent for the first time
 }
 
 // Snapshot is the state of a block at one moment.
@@ -80,7 +84,7 @@ type Snapshot struct {
 	// Header is signed, or zero if the block was restored and its file is unchecked or unusable.
 	Header      header.Header
 	Certificate header.Certificate
-	// Err wraps ErrAbandoned in StateRemoved.
+	// Err wraps ErrAbandoned once the unsent receipts of the block are refused, as in StateRemoved.
 	Err error
 }
 

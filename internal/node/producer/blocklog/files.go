@@ -124,11 +124,11 @@ func (f *files) loadReceipts() (blocks []*Block, err error) {
 		if err != nil {
 			return nil, err
 		}
-		decoded, isDelivered, err := decodeReceipt(content)
+		decoded, err := decodeReceipt(content)
 		if id := GetID(decoded.header); err == nil && entry.Name() == id.formatName() {
 			block := newBlock(decoded.header)
-			block.state, block.receipt, block.savedReceipt = StateCertified, decoded, content
-			if isDelivered {
+			block.state, block.receipt, block.savedReceipt = StateCertified, decoded, decoded
+			if len(decoded.sentOffsets) > 0 {
 				block.state = StateDelivered
 			}
 			blocks = append(blocks, block)
@@ -199,15 +199,16 @@ func (f *files) commitUpload(upload *Upload, block *Block) error {
 }
 
 // saveReceipt requires block.fileMutex.
-func (f *files) saveReceipt(block *Block, content []byte) error {
-	if bytes.Equal(content, block.savedReceipt) {
+func (f *files) saveReceipt(block *Block, current receipt) error {
+	content := current.encode()
+	if block.savedReceipt.certificate != nil && bytes.Equal(content, block.savedReceipt.encode()) {
 		return nil
 	}
-	block.savedReceipt = nil
+	block.savedReceipt = receipt{}
 	if err := atomicfile.Write(f.getReceiptPath(block), content, 0o600); err != nil {
 		return fmt.Errorf("%w: %w", ErrDisk, err)
 	}
-	block.savedReceipt = content
+	block.savedReceipt = current
 	return nil
 }
 

@@ -41,20 +41,24 @@ func newReceipt(t testing.TB) receipt {
 }
 
 func FuzzDecodeReceipt(f *testing.F) {
-	encoded := newReceipt(f).encode(true)
-	f.Add(encoded[:len(encoded)-wire.ChecksumSize])
+	seed := newReceipt(f)
+	for format, sentOffsets := range map[header.PayloadFormat][]int{header.PayloadRaw: {0}, header.PayloadBlobs: {42, 50}} {
+		seed.header.PayloadFormat, seed.sentOffsets = format, sentOffsets
+		encoded := seed.encode()
+		f.Add(encoded[:len(encoded)-wire.ChecksumSize])
+	}
 	f.Fuzz(func(t *testing.T, fields []byte) {
 		content := wire.AppendChecksum(fields)
-		if decoded, isDelivered, err := decodeReceipt(content); err == nil && content[0] == receiptVersion && !bytes.Equal(decoded.encode(isDelivered), content) {
-			t.Fatalf("%x encodes to %x", content, decoded.encode(isDelivered))
+		if decoded, err := decodeReceipt(content); err == nil && content[0] == receiptVersion && !bytes.Equal(decoded.encode(), content) {
+			t.Fatalf("%x encodes to %x", content, decoded.encode())
 		}
 	})
 }
 
 func TestReceiptWithFailedDeliveriesIsReadAsUnsent(t *testing.T) {
-	expected := newReceipt(t).encode(false)
+	expected := newReceipt(t).encode()
 	fields := slices.Concat([]byte{failedDeliveryVersion}, expected[1:len(expected)-wire.ChecksumSize], []byte{0, 0, 0, 1}, make([]byte, 8))
-	if decoded, isDelivered, err := decodeReceipt(wire.AppendChecksum(fields)); err != nil || !bytes.Equal(decoded.encode(isDelivered), expected) {
-		t.Errorf("receipt is %+v with isDelivered = %t and error %v", decoded, isDelivered, err)
+	if decoded, err := decodeReceipt(wire.AppendChecksum(fields)); err != nil || !bytes.Equal(decoded.encode(), expected) {
+		t.Errorf("receipt is %+v with error %v", decoded, err)
 	}
 }

@@ -34,11 +34,12 @@ func (l *Log) isExpired(block *Block) bool {
 	return block.state != StatePending && !isAwaited && time.Now().After(block.expiresAt)
 }
 
-// AddWaiter keeps the unsent receipt of block from expiring until removeWaiter is called, but not beyond the retention of the block.
+// AddWaiter renews the unsent receipt of block, and keeps it from expiring until removeWaiter is called, but not beyond the retention of the block.
 func (l *Log) AddWaiter(block *Block) (removeWaiter func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	block.waiterCount++
+	l.renewLocked(block)
 	return func() {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
@@ -64,9 +65,6 @@ func (l *Log) Join(upload *Upload, key header.KeyDigest) (*Block, error) {
 	if err := l.supplyBytes(block, upload); err != nil {
 		return nil, err
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.renewLocked(block)
 	return block, nil
 }
 

@@ -238,45 +238,71 @@ func (l *Log) MarkCertified(certified header.Header, certificate header.Certific
 	return block
 }
 
-// MarkDelivered durably records that the receipt of a certified block is sent. After an error it must not be sent.
-// It calls commit after the write, and undoes the write if commit fails.
-func (l *Log) MarkDelivered(block *Block, commit func() error) error {
+// CheckReceipt reports whether this disk has sent the receipt of the blob at offset, or of the raw block if that is 0.
+// An error wraps ErrAbandoned, and means that it has not and never will.
+func (l *Log) CheckReceipt(block *Block, offset int) (isSent bool, err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if block.isSent(offset) {
+		return true, nil
+	}
+	return false, block.err
+}
+
+// MarkDelivered durably records that the receipt at offset of a certified block is sent. After an error it must not be sent.
+// It calls commit after the write, and undoes the write if commit fails. Concurrent calls for one block share a write.
+func (l *Log) MarkDelivered(block *Block, offset int, commit func() error) (err error) {
+	l.mutex.Lock()
+	block.sendingOffsets = append(block.sendingOffsets, offset)
+	l.mutex.Unlock()
 	block.fileMutex.Lock()
 	defer block.fileMutex.Unlock()
 	l.mutex.Lock()
-	state, delivered, err := block.state, block.receipt, block.err
-	l.mutex.Unlock()
-	if state != StateCertified {
-		return err
+	delivered, index := block.receipt, slices.Index(block.sendingOffsets, offset)
+	needsWrite, err := !block.savedReceipt.isSent(offset), block.err
+	if needsWrite {
+		delivered.addSentOffsets(block.sendingOffsets...)
 	}
-	delivered.certifiedAt = time.Now()
-	if err = l.files.saveReceipt(block, delivered.encode(true)); err == nil {
+	block.sendingOffsets = slices.Delete(block.sendingOffsets, index, index+1)
+	isSent := block.isSent(offset)
+	l.mutex.Unlock()
+	if isSent {
+		return nil
+	}
+	if delivered.certifiedAt = time.Now(); err == nil && needsWrite {
+		err = l.files.saveReceipt(block, delivered)
+	}
+	if err == nil {
 		err = commit()
 	}
 	l.mutex.Lock()
 	if err = cmp.Or(err, block.err); err == nil {
-		block.certifiedAt, block.expiresAt = delivered.certifiedAt, delivered.certifiedAt.Add(l.getMaxReceiptAge(block))
+		block.addSentOffsets(offset)
+		block.certifiedAt = block.savedReceipt.certifiedAt
+		block.expiresAt = block.certifiedAt.Add(l.getMaxReceiptAge(block))
 		l.setStateLocked(block, StateDelivered)
 	}
 	l.outdated[block] = struct{}{}
+	needsUndo := len(block.sendingOffsets) == 0 && (err != nil || len(block.savedReceipt.sentOffsets) > len(block.sentOffsets))
 	l.mutex.Unlock()
-	if err != nil {
+	if needsUndo {
 		_ = l.updateFiles(block) // Run repeats a failed write.
 	}
 	return err
 }
 
-// Abandon removes a block, unless its receipt was sent. Its waiters get an error that wraps ErrAbandoned and cause.
+// Abandon refuses the unsent receipts of a block with an error that wraps ErrAbandoned and cause. It removes the block unless one was sent.
 func (l *Log) Abandon(block *Block, cause error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if block.state >= StateDelivered {
+	if block.err != nil || block.isSent(0) {
 		return
 	}
 	l.host.CountDrop("block_abandoned")
 	l.host.Logger.Error("abandoned a block", "height", block.Height, "header_hash", block.Hash, "error", cause)
-	block.err = fmt.Errorf("%w: %w", ErrAbandoned, cause)
-	l.setStateLocked(block, StateRemoved)
+	if block.err = fmt.Errorf("%w: %w", ErrAbandoned, cause); block.state != StateDelivered {
+		l.setStateLocked(block, StateRemoved)
+	}
 }
 
 // GetSnapshot returns the current state of block.

@@ -67,9 +67,7 @@ func (l *Log) expireBlocksLocked() {
 		}
 	}
 	for _, block := range expired {
-		if block.state != StateDelivered { // A concurrent request may still send a sent receipt.
-			block.err = fmt.Errorf("%w: height %d has expired", ErrAbandoned, block.Height)
-		}
+		block.err = fmt.Errorf("%w: height %d has expired", ErrAbandoned, block.Height)
 		l.setStateLocked(block, StateRemoved)
 	}
 }
@@ -80,7 +78,7 @@ func (l *Log) updateFiles(block *Block) error {
 	state, current := block.state, block.receipt
 	l.mutex.Unlock()
 	if state != StateRemoved {
-		if err := l.files.saveReceipt(block, current.encode(state == StateDelivered)); err != nil {
+		if err := l.files.saveReceipt(block, current); err != nil {
 			return err
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/node/producer/blocklog"
+	"github.com/baltra/dasnet/internal/node/producer/sequencer"
 	"github.com/baltra/dasnet/internal/protocol/blob"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/retrieval"
@@ -40,7 +41,7 @@ const (
 // indexStore supplies the indexes of the log's blocks. Its files are only a cache of what the servers have, so none is synced.
 type indexStore struct {
 	logger     *slog.Logger
-	isReady    func() bool
+	sequencer  *sequencer.Sequencer
 	log        *blocklog.Log
 	fetcher    *retrieval.ChainFetcher
 	directory  string
@@ -50,7 +51,7 @@ type indexStore struct {
 
 func openIndexStore(host *service.Host, config Config) (*indexStore, error) {
 	s := &indexStore{
-		logger: host.Logger, isReady: config.Sequencer.IsReady, log: config.Log, fetcher: config.Fetcher,
+		logger: host.Logger, sequencer: config.Sequencer, log: config.Log, fetcher: config.Fetcher,
 		directory: filepath.Join(host.DataDirectory, IndexDirectoryName), rebuilds: make(chan struct{}, maxRebuildCount),
 	}
 	return s, os.MkdirAll(s.directory, 0o700)
@@ -132,7 +133,7 @@ func (s *indexStore) loadIndexes(ctx context.Context, blocks []*blocklog.Block, 
 		if failingSince.IsZero() {
 			s.logger.Warn("blobs wait until the indexes of earlier blocks are read", "block_count", len(blocks), "error", err)
 		}
-		if failingSince.IsZero() || len(blocks) < previousCount || !s.isReady() {
+		if failingSince.IsZero() || len(blocks) < previousCount || !s.sequencer.IsReady() {
 			failingSince = time.Now()
 		} else if time.Since(failingSince) >= lostBlockTimeout && s.areLost(ctx, blocks) {
 			s.logger.Error("the servers have lost blocks of blobs, so a retry of one of those blobs adds it again", "block_count", len(blocks), "error", err)
@@ -141,11 +142,11 @@ func (s *indexStore) loadIndexes(ctx context.Context, blocks []*blocklog.Block, 
 	}
 }
 
-// areLost reports whether retrieval.Fetcher.IsLost holds for each of blocks.
+// areLost reports whether retrieval.Fetcher.IsLost holds for each of blocks, and none is undecided.
 func (s *indexStore) areLost(ctx context.Context, blocks []*blocklog.Block) bool {
 	return !slices.ContainsFunc(blocks, func(block *blocklog.Block) bool {
 		network, found := s.fetcher.Chain.Get().GetNetwork(block.Epoch)
-		return found && !s.fetcher.GetFetcher(network).IsLost(ctx, block.Hash)
+		return s.sequencer.IsUndecided(block) || found && !s.fetcher.GetFetcher(network).IsLost(ctx, block.Hash)
 	})
 }
 

@@ -22,9 +22,6 @@ type indexedBlock struct {
 	isEvicted bool
 	// sealedAt is zero for the block of an earlier process.
 	sealedAt time.Time
-	// confirmation holds an element while a submission confirms the block, and from its success on, which closes confirmed.
-	confirmation chan struct{}
-	confirmed    chan struct{}
 }
 
 // binding is the blob that a key names.
@@ -53,9 +50,9 @@ func (t *keyTable) hasBlock(id blocklog.ID) bool {
 	return slices.ContainsFunc(t.blocks, func(block *indexedBlock) bool { return block.ID == id })
 }
 
-// addBlock binds the keys of index. A key is in two blocks only if the lower one had expired or been abandoned, so the higher one counts.
+// addBlock binds the keys of index. A key is in two blocks only if the lower one had expired or refused its receipt, so the higher one counts.
 func (t *keyTable) addBlock(id blocklog.ID, index blob.Index, isLive func(*indexedBlock) bool) *indexedBlock {
-	block := &indexedBlock{ID: id, confirmation: make(chan struct{}, 1), confirmed: make(chan struct{})}
+	block := &indexedBlock{ID: id}
 	for _, entry := range index {
 		if other, found := t.bindings[entry.Key]; entry.Key != (header.KeyDigest{}) && (!found || other.block.Height < id.Height || !isLive(other.block)) {
 			t.bindings[entry.Key] = binding{block, uint32(entry.Offset), uint32(entry.Length), entry.Content}

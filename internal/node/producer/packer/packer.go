@@ -263,5 +263,15 @@ func (p *Packer) adoptKeys(ctx context.Context) {
 
 func (p *Packer) findBindingLocked(key header.KeyDigest) (binding, bool) {
 	bound, found := p.keys.bindings[key]
-	return bound, found && p.isLive(bound.block)
+	return bound, found && p.isJoinable(bound.block, int(bound.offset))
+}
+
+// isJoinable reports whether the blob at offset has its receipt or may get it.
+func (p *Packer) isJoinable(indexed *indexedBlock, offset int) bool {
+	block := p.config.Log.FindByID(indexed.ID)
+	if block == nil {
+		return false
+	}
+	_, err := p.config.Log.CheckReceipt(block, offset)
+	return err == nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/node/producer/blocklog"
+	"github.com/baltra/dasnet/internal/node/producer/sequencer"
 	"github.com/baltra/dasnet/internal/protocol/blob"
 	"github.com/baltra/dasnet/internal/protocol/header"
 )
@@ -22,7 +23,7 @@ type Submission struct {
 	Namespace string
 	// Key is the digest of the idempotency key, or zero.
 	Key header.KeyDigest
-	// PrepareReply, if set, runs once the receipt may be sent. If it fails, a retry joins the blob.
+	// PrepareReply is that of sequencer.Delivery.
 	PrepareReply func(ctx context.Context, certified header.Header) error
 }
 
@@ -67,14 +68,10 @@ func (p *Packer) Submit(ctx context.Context, upload *Upload, submission Submissi
 		return Result{}, err
 	}
 	var result Result
+	delivery := sequencer.Delivery{IsNew: isNew || !timing.IsClosed(pending.done), PrepareReply: submission.PrepareReply}
 	if err = p.waitForBlock(ctx, pending, arrivedAt); err == nil {
 		// Half of the timeout remains for dispersal and votes, however long the blob was queued.
-		confirmCtx, cancel := context.WithTimeout(ctx, max(p.config.CertifyTimeout-time.Since(arrivedAt), p.config.CertifyTimeout/2))
-		defer cancel()
-		result, err = p.confirmBlob(confirmCtx, pending, submission)
-	}
-	if err == nil && ctx.Err() != nil {
-		err = fmt.Errorf("the request ended before the receipt of height %d was sent: %w", result.Height, context.Canceled)
+		result, err = p.deliverReceipt(ctx, pending, delivery, max(p.config.CertifyTimeout-time.Since(arrivedAt), p.config.CertifyTimeout/2))
 	}
 	isKept := err == nil || p.leaveWithoutReceipt(pending, id)
 	result.IsAdded = isNew && isKept && !errors.Is(err, blocklog.ErrAbandoned)
@@ -106,7 +103,7 @@ func (p *Packer) findRepeatedLocked(entry blob.Entry, id contentID) (*pendingBlo
 	if entry.Key == (header.KeyDigest{}) {
 		pending := p.unanswered[id]
 		delete(p.unanswered, id)
-		if pending == nil || pending.err != nil || pending.block != nil && !p.isLive(pending.block) {
+		if pending == nil || pending.err != nil || pending.block != nil && !p.isJoinable(pending.block, pending.entry.Offset) {
 			return nil, nil
 		}
 		return pending, nil
@@ -129,9 +126,11 @@ func (p *Packer) findRepeatedLocked(entry blob.Entry, id contentID) (*pendingBlo
 
 // waitForBlock restarts its timeout whenever a block takes a blob of the same queue, so a backlog drains in order and without gaps.
 func (p *Packer) waitForBlock(ctx context.Context, pending *pendingBlob, arrivedAt time.Time) error {
-	for start := arrivedAt; ctx.Err() == nil && time.Since(start) < p.config.CertifyTimeout; {
+	for start := arrivedAt; time.Since(start) < p.config.CertifyTimeout; {
 		if timing.WaitForSignalOrTimeout(ctx, pending.done, p.config.CertifyTimeout-time.Since(start)); timing.IsClosed(pending.done) {
 			return pending.err
+		} else if ctx.Err() != nil {
+			break
 		}
 		p.mutex.Lock()
 		if pending.queue.servedAt.After(start) {
@@ -157,38 +156,14 @@ func (p *Packer) leaveWithoutReceipt(pending *pendingBlob, id contentID) (isKept
 	return pending.err == nil
 }
 
-// confirmBlob takes a blob that has a block.
-func (p *Packer) confirmBlob(ctx context.Context, pending *pendingBlob, submission Submission) (Result, error) {
-	block := p.config.Log.FindByID(pending.block.ID)
-	if block == nil {
+// deliverReceipt takes a blob that has a block.
+func (p *Packer) deliverReceipt(ctx context.Context, pending *pendingBlob, delivery sequencer.Delivery, timeout time.Duration) (Result, error) {
+	if delivery.Block, delivery.Offset = p.config.Log.FindByID(pending.block.ID), pending.entry.Offset; delivery.Block == nil {
 		return Result{}, fmt.Errorf("%w: height %d has no block", blocklog.ErrAbandoned, pending.block.Height)
 	}
-	err := p.confirmBlock(ctx, pending.block, block)
-	current := p.config.Log.GetSnapshot(block)
-	if current.Err != nil {
-		return Result{}, current.Err
+	err := p.config.Sequencer.DeliverBlobReceipt(ctx, delivery, timeout)
+	if errors.Is(err, blocklog.ErrAbandoned) {
+		return Result{}, err
 	}
-	result := Result{Receipt: Receipt{block.ID, pending.entry.Offset, pending.entry.Length}, Block: block, SealedAt: pending.block.sealedAt}
-	if err == nil && submission.PrepareReply != nil {
-		err = submission.PrepareReply(ctx, current.Header)
-	}
-	return result, err
-}
-
-// confirmBlock lets one submission at a time confirm the block for all of its blobs.
-func (p *Packer) confirmBlock(ctx context.Context, indexed *indexedBlock, block *blocklog.Block) error {
-	select {
-	case <-indexed.confirmed:
-		return nil
-	case <-ctx.Done():
-		return p.config.Sequencer.ExplainBlobBlockTimeout(block)
-	case indexed.confirmation <- struct{}{}:
-	}
-	err := p.config.Sequencer.ConfirmBlobBlock(ctx, block)
-	if err != nil {
-		<-indexed.confirmation
-		return err
-	}
-	close(indexed.confirmed) // confirmation stays full, so this happens once.
-	return nil
+	return Result{Receipt: Receipt{pending.block.ID, pending.entry.Offset, pending.entry.Length}, Block: delivery.Block, SealedAt: pending.block.sealedAt}, err
 }

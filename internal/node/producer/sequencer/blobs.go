@@ -30,15 +30,6 @@ func (s *Sequencer) WaitForTerm(ctx context.Context) (Term, error) {
 // ExplainQueueTimeout returns the error of a submission that has timed out without a height.
 func (s *Sequencer) ExplainQueueTimeout() error { return s.addTimeoutCause(errQueued) }
 
-// ExplainBlobBlockTimeout returns the error of a submission that has timed out while another one confirmed its block.
-func (s *Sequencer) ExplainBlobBlockTimeout(block *blocklog.Block) error {
-	class := ErrUnconfirmed
-	if s.log.GetSnapshot(block).Certificate == nil {
-		class = ErrTimeout
-	}
-	return s.addTimeoutCause(fmt.Errorf("%w: submitting the same bytes again joins height %d", class, block.Height))
-}
-
 // AppendBlobBlock adds a block of blobs in term, and starts its dispersal. It waits behind the earlier raw blocks until the rate limits
 // admit a block of requiredLength bytes, and only then calls seal with the length that they admit. seal returns the
 // parts of the block, or none, in which case both results are nil. After an error the block has no height.
@@ -82,30 +73,25 @@ func (s *Sequencer) AppendBlobBlock(term Term, requiredLength int, seal func(adm
 	return block, nil
 }
 
-// ConfirmBlobBlock returns nil once the receipts of a block's blobs may be sent.
+// DeliverBlobReceipt returns nil once a blob's receipt is marked as sent. requestCtx ends when the client disconnects.
 // An abandoned block does not move to a new height, because its blobs would then follow later ones of their namespaces.
-func (s *Sequencer) ConfirmBlobBlock(ctx context.Context, block *blocklog.Block) error {
+func (s *Sequencer) DeliverBlobReceipt(requestCtx context.Context, request Delivery, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(requestCtx, timeout)
+	defer cancel()
+	block := request.Block
 	defer s.log.AddWaiter(block)()
-	// Once an epoch has no free height, the next term is that of another epoch, which may not list this producer.
+	request.IsNew = request.IsNew && !block.IsRestored
+	// Only a term shows whether a later allocation has left the block out. The last block of an epoch may see no further one.
 	running := s.findEpoch(block.Epoch)
 	isAtEpochEnd := !block.IsRestored && running != nil && !running.hasEnded() && !running.hasFreeHeight()
-	if s.log.GetSnapshot(block).State < blocklog.StateDelivered && !isAtEpochEnd {
+	if isSent, _ := s.log.CheckReceipt(block, request.Offset); !isSent && !isAtEpochEnd {
 		if _, err := s.WaitForTerm(ctx); err != nil {
 			return err
 		}
 	}
-	s.retries.endBackoff(block)
 	// runRetries resolves only the blocks that have a file.
 	for delay := time.Duration(0); s.log.GetSnapshot(block).State == blocklog.StateMissing && timing.Sleep(ctx, delay); delay = lookupRetryInterval {
 		s.resolveBlock(ctx, block)
 	}
-	pending := s.newDelivery(block, !block.IsRestored, func() []byte {
-		data, _ := s.chainFetcher.FetchBlock(ctx, s.log.GetSnapshot(block).Header)
-		return data
-	})
-	err := pending.prepareReceipt(ctx, nil)
-	if err == nil {
-		err = s.log.MarkDelivered(block, func() error { return nil })
-	}
-	return s.addTimeoutCause(err)
+	return s.deliverReceipt(ctx, requestCtx, request, nil)
 }

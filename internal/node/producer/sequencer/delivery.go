@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,72 +21,106 @@ const (
 	lookupRetryInterval = 250 * time.Millisecond
 )
 
-// delivery is a submission from the moment at which it has a block until it has the receipt.
+// Delivery is a submission that has a block, and waits for its receipt.
+type Delivery struct {
+	Block *blocklog.Block
+	// Offset is that of the blob, or 0 for a raw block.
+	Offset int
+	// IsNew means that the submission arrived before the block was signed.
+	IsNew bool
+	// PrepareReply, if set, runs before the receipt counts as sent. If it fails, a retry joins the block.
+	PrepareReply func(ctx context.Context, certified header.Header) error
+}
+
+// delivery is the only path to a receipt, for raw blocks and blobs alike.
+//
+// Invariant: a receipt repeats one that this disk has sent for the same offset, or else a witness quorum has
+// confirmed its header since the submission arrived, and within the margin of the block's retention.
 type delivery struct {
 	*Sequencer
+	Delivery
 	network *roster.Network
 	// epoch is nil if the process does not run the block's epoch, which has then ended.
 	epoch *epochSequencer
-	block *blocklog.Block
-	isNew bool // whether this submission created the block
-	// getBytes returns the block, or nil. A raw submission has it only if the block was certified when it joined.
-	getBytes func() []byte
+	// data is the block, or nil. A raw submission has it only if the block was certified when it joined.
+	data []byte
 }
 
-func (s *Sequencer) newDelivery(block *blocklog.Block, isNew bool, getBytes func() []byte) *delivery {
-	network, _ := s.getEpochFetcher(block.Epoch)
-	return &delivery{Sequencer: s, network: network, epoch: s.findEpoch(block.Epoch), block: block, isNew: isNew, getBytes: getBytes}
+// deliverReceipt returns nil once the receipt is marked as sent. requestCtx ends when the client disconnects, and ctx also at its timeout.
+func (s *Sequencer) deliverReceipt(ctx, requestCtx context.Context, request Delivery, data []byte) error {
+	network, _ := s.getEpochFetcher(request.Block.Epoch)
+	d := &delivery{Sequencer: s, Delivery: request, network: network, epoch: s.findEpoch(request.Block.Epoch), data: data}
+	shared, release := s.confirmations.acquire(d.Block)
+	defer release()
+	if !d.IsNew {
+		s.retries.endBackoff(d.Block)
+	}
+	confirmedAt, err := d.confirmBlock(ctx, shared)
+	if err == nil && d.PrepareReply != nil {
+		if err = d.PrepareReply(ctx, s.log.GetSnapshot(d.Block).Header); err == nil && d.isBeyondMargin(confirmedAt) {
+			_, err = d.confirmBlock(ctx, shared)
+		}
+	}
+	if err == nil {
+		err = d.recordReceipt(ctx, requestCtx)
+	}
+	if _, abandonErr := s.log.CheckReceipt(d.Block, d.Offset); err != nil && abandonErr != nil {
+		return abandonErr
+	}
+	return s.addTimeoutCause(err)
+}
+
+func (d *delivery) isBeyondMargin(confirmedAt time.Time) bool {
+	return time.Since(confirmedAt) > witness.GetReceiptMargin(d.network)
 }
 
 // isLate reports whether the receipt needs more than witnesses: servers may have lost or may soon prune the block.
 func (d *delivery) isLate() bool {
-	return !d.isNew || d.epoch == nil || time.Since(d.block.SignedAt) > witness.GetReceiptMargin(d.network)
+	return !d.IsNew || d.epoch == nil || d.isBeyondMargin(d.Block.SignedAt)
 }
 
-// prepareReceipt returns nil once the block's receipt may be marked as sent.
-func (d *delivery) prepareReceipt(ctx context.Context, prepareReply func(context.Context, header.Header) error) error {
-	waitForWitnesses, stopWitnesses := d.startEarlyConfirmation(ctx)
-	defer stopWitnesses()
-	select {
-	case <-d.block.Decided():
-	case <-ctx.Done():
+// confirmBlock establishes the invariant of delivery. It returns the time from which the margin counts.
+func (d *delivery) confirmBlock(ctx context.Context, shared *blockConfirmations) (confirmedAt time.Time, err error) {
+	if !d.isLate() {
+		if err := shared.prompt.run(ctx, time.Time{}, d.waitForWitnesses); err != nil || !d.isLate() {
+			return d.Block.SignedAt, d.explainFailure(err)
+		}
 	}
-	current := d.log.GetSnapshot(d.block)
-	if current.Err != nil {
-		return current.Err
-	} else if current.Certificate == nil {
-		return fmt.Errorf("%w: dispersal of height %d continues, and submitting the same bytes again joins it", ErrTimeout, d.block.Height)
-	}
-	isSent, wasLate, start := current.State >= blocklog.StateDelivered, d.isLate(), time.Now()
-	var err error
+	timing.WaitForSignal(ctx, d.Block.Decided())
+	isSent, err := d.log.CheckReceipt(d.Block, d.Offset)
 	switch {
-	case isSent:
-	case wasLate:
-		stopWitnesses()
-		err = d.confirmLateReceipt(ctx, current)
-	case witness.IsWitnessedBy(d.network, current.Certificate):
-	case waitForWitnesses != nil:
-		err = d.wrapConfirmationError(waitForWitnesses())
+	case isSent, err != nil:
+	case d.log.GetSnapshot(d.Block).Certificate == nil:
+		err = ctx.Err()
 	default:
-		err = d.wrapConfirmationError(d.epoch.witnesses.ConfirmAndAnnounce(ctx, current.Header, current.Certificate))
+		err = shared.late.run(ctx, time.Now(), d.confirmLateReceipt)
 	}
-	if err != nil {
-		return err
+	return time.Now(), d.explainFailure(err)
+}
+
+// waitForWitnesses returns nil once the block has a certificate and a witness quorum, or a certificate that is late.
+func (d *delivery) waitForWitnesses(ctx context.Context) error {
+	waitForEarlyResult, stopWitnesses := d.startEarlyConfirmation(ctx)
+	defer stopWitnesses()
+	timing.WaitForSignal(ctx, d.Block.Decided())
+	current := d.log.GetSnapshot(d.Block)
+	if current.Err != nil || current.Certificate == nil {
+		return cmp.Or(current.Err, ctx.Err())
 	}
-	d.host.ObserveStage("confirm", time.Since(start))
-	if prepareReply != nil {
-		err = prepareReply(ctx, current.Header)
+	defer func(start time.Time) { d.host.ObserveStage("confirm", time.Since(start)) }(time.Now())
+	switch {
+	case d.isLate(), witness.IsWitnessedBy(d.network, current.Certificate):
+		return nil
+	case waitForEarlyResult != nil:
+		return waitForEarlyResult()
 	}
-	if err == nil && !isSent && !wasLate && d.isLate() {
-		return d.confirmLateReceipt(ctx, current)
-	}
-	return err
+	return d.epoch.witnesses.ConfirmAndAnnounce(ctx, current.Header, current.Certificate)
 }
 
 // startEarlyConfirmation runs the two rounds of a mixed witness quorum beside the dispersal,
 // if the votes will probably be too few to witness the block. Otherwise wait is nil.
 func (d *delivery) startEarlyConfirmation(ctx context.Context) (wait func() error, stop func()) {
-	if d.isLate() || !d.epoch.witnesses.ExpectsMixedQuorum() || d.epoch.witnesses.CheckLinks() != nil {
+	if !d.epoch.witnesses.ExpectsMixedQuorum() || d.epoch.witnesses.CheckLinks() != nil {
 		return nil, func() {}
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -93,9 +128,9 @@ func (d *delivery) startEarlyConfirmation(ctx context.Context) (wait func() erro
 	var err error
 	confirmation.Go(func() {
 		// A server that has the header long before the rows would search for the block.
-		for d.epoch.sender.IsQueued(d.block.Hash) && timing.Sleep(ctx, windowPollInterval) {
+		for d.epoch.sender.IsQueued(d.Block.Hash) && timing.Sleep(ctx, windowPollInterval) {
 		}
-		err = d.epoch.witnesses.ConfirmAndAnnounce(ctx, d.log.GetSnapshot(d.block).Header, nil)
+		err = d.epoch.witnesses.ConfirmAndAnnounce(ctx, d.log.GetSnapshot(d.Block).Header, nil)
 	})
 	wait = func() error {
 		confirmation.Wait()
@@ -107,22 +142,31 @@ func (d *delivery) startEarlyConfirmation(ctx context.Context) (wait func() erro
 	}
 }
 
-// confirmLateReceipt abandons the block if its height has another certified header, or if it is pruned.
-func (d *delivery) confirmLateReceipt(ctx context.Context, current blocklog.Snapshot) error {
-	if d.epoch == nil {
-		return d.wrapConfirmationError(d.confirmWithoutMembership(ctx, current))
+// confirmLateReceipt takes a certified block. It abandons it if its height has another certified header, or if it is pruned or lost.
+func (d *delivery) confirmLateReceipt(ctx context.Context) error {
+	current := d.log.GetSnapshot(d.Block)
+	if current.Err != nil {
+		return current.Err
+	} else if d.epoch == nil {
+		return d.confirmWithoutMembership(ctx, current)
 	}
 	cause, err := d.findConflict(ctx)
 	if cause == nil && err == nil {
-		if err = d.epoch.renewer.Renew(ctx, current.Header, current.Certificate, func() { d.disperseAgain(current.Header) }); errors.Is(err, retrieval.ErrPruned) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		err = d.epoch.renewer.Renew(ctx, current.Header, current.Certificate, func() {
+			if cause = d.disperseAgain(ctx, current.Header); cause != nil {
+				cancel()
+			}
+		})
+		if errors.Is(err, retrieval.ErrPruned) {
 			cause = err
 		}
 	}
 	if cause != nil {
-		d.abandonHeight(d.block, cause)
-		return d.log.GetSnapshot(d.block).Err
+		d.abandonHeight(d.Block, cause)
 	}
-	return d.wrapConfirmationError(err)
+	return cmp.Or(cause, err)
 }
 
 // confirmWithoutMembership cannot ask for witnesses or restart the retention. A joint certificate proves
@@ -138,15 +182,15 @@ func (d *delivery) confirmWithoutMembership(ctx context.Context, current blocklo
 // recordReceipt marks the receipt as sent. If only the block's bytes identify it, it then raises the revision of the
 // allocation. So every backup of the disk either has the mark or counts as old. requestCtx ends when the client disconnects.
 func (d *delivery) recordReceipt(ctx, requestCtx context.Context) error {
-	return d.log.MarkDelivered(d.block, func() error {
+	return d.log.MarkDelivered(d.Block, d.Offset, func() error {
 		// Every disk counts as old for the blocks of an ended epoch.
-		if !d.block.HasKeyInHeader() && d.epoch != nil && !d.epoch.hasEnded() {
+		if !d.Block.HasKeyInHeader() && d.epoch != nil && !d.epoch.hasEnded() {
 			if err := d.epoch.candidate.Revise(ctx); err != nil && !d.epoch.hasEnded() {
-				return d.wrapConfirmationError(err)
+				return d.explainFailure(err)
 			}
 		}
 		if requestCtx.Err() != nil {
-			return fmt.Errorf("the request ended before the receipt of height %d was sent: %w", d.block.Height, context.Canceled)
+			return fmt.Errorf("the request ended before the receipt of height %d was sent: %w", d.Block.Height, context.Canceled)
 		}
 		return nil
 	})
@@ -155,7 +199,7 @@ func (d *delivery) recordReceipt(ctx, requestCtx context.Context) error {
 // findConflict waits until the servers have answered whether another header is certified at the block's height.
 func (d *delivery) findConflict(ctx context.Context) (conflict, err error) {
 	for {
-		entry, err := d.epoch.fetcher.FindCertifiedConflict(ctx, d.block.Height, d.block.Hash)
+		entry, err := d.epoch.fetcher.FindCertifiedConflict(ctx, d.Block.Height, d.Block.Hash)
 		switch {
 		case err == nil:
 			return fmt.Errorf("header %s is certified at its height", entry.Header.Hash()), nil
@@ -167,18 +211,29 @@ func (d *delivery) findConflict(ctx context.Context) (conflict, err error) {
 	}
 }
 
-// disperseAgain has no effect without the block's bytes. The next retry has them.
-func (d *delivery) disperseAgain(certified header.Header) {
-	if extended, err := certified.Commitment.Extend(d.getBytes()); err == nil {
+// disperseAgain returns an error if nobody can supply the block. A raw submission without its bytes leaves that to the next retry.
+func (d *delivery) disperseAgain(ctx context.Context, certified header.Header) (err error) {
+	data := d.data
+	if d.Block.Format == header.PayloadBlobs {
+		if data, err = d.epoch.fetcher.FetchBlock(ctx, certified); err != nil && d.epoch.fetcher.IsLost(ctx, d.Block.Hash) {
+			return fmt.Errorf("the servers have lost it: %w", err)
+		}
+	}
+	if extended, err := certified.Commitment.Extend(data); err == nil {
 		d.epoch.runtime.Logger.Warn("dispersing a certified block again, because storage nodes lack it", "height", certified.Height)
 		d.epoch.sender.Disperse(certified, extended, 1)
 		extended.Release()
 	}
+	return nil
 }
 
-func (d *delivery) wrapConfirmationError(err error) error {
-	if err == nil {
+// explainFailure takes the result of a confirmation.
+func (d *delivery) explainFailure(err error) error {
+	switch {
+	case err == nil:
 		return nil
+	case d.log.GetSnapshot(d.Block).Certificate == nil:
+		return fmt.Errorf("%w: dispersal of height %d continues, and submitting the same bytes again joins it", ErrTimeout, d.Block.Height)
 	}
-	return fmt.Errorf("%w: %w; submitting the same bytes again joins height %d", ErrUnconfirmed, err, d.block.Height)
+	return fmt.Errorf("%w: %w; submitting the same bytes again joins height %d", ErrUnconfirmed, err, d.Block.Height)
 }

@@ -3,24 +3,31 @@ package sequencer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/node/producer/blocklog"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/term"
 )
 
-// maxInheritedReadCount bounds the concurrent reads of an election.
-const maxInheritedReadCount = 4
+const (
+	// maxInheritedReadCount bounds the concurrent reads of an election.
+	maxInheritedReadCount = 4
+	// undecidedInterval separates the elections that try to decide a block of blobs.
+	undecidedInterval = 10 * time.Second
+)
 
 // inheritedBlobBlocks decides, in one election, the uncertified blocks of blobs that this disk lacks.
 //
-// Invariant: an allocation admits a block of blobs only if the producer can read its index, which holds its keys.
-// A retry cannot supply such a block, so the producer either downloads and disperses it, or leaves it out.
+// Invariant: the keys of a block of blobs become free only through an allocation that leaves it out, which needs proof that it has no certificate.
+// A retry cannot supply such a block, so the producer downloads and disperses it, or leaves it out, or else keeps it undecided.
 type inheritedBlobBlocks struct {
 	*epochSequencer
 	resultMutex sync.Mutex
@@ -38,7 +45,7 @@ func (b *inheritedBlobBlocks) filterHeaders(ctx context.Context, reported []term
 			continue
 		}
 		if local := b.log.FindByID(blocklog.GetID(candidate.Header)); local == nil || b.log.GetSnapshot(local).State == blocklog.StateMissing {
-			group.Go(func() error { return b.downloadOrExclude(ctx, candidate.Header) })
+			group.Go(func() error { return b.downloadOrExclude(ctx, candidate) })
 		}
 	}
 	if err := group.Wait(); err != nil {
@@ -47,28 +54,43 @@ func (b *inheritedBlobBlocks) filterHeaders(ctx context.Context, reported []term
 	return slices.DeleteFunc(reported, func(candidate term.ReportedHeader) bool { return b.excluded[candidate.Header] }), nil
 }
 
-// downloadOrExclude leaves out only a block that cannot get a certificate: the servers have promised to cast no
-// further vote without the allocation, and the earlier signers of any certificate would supply the block.
-func (b *inheritedBlobBlocks) downloadOrExclude(ctx context.Context, signed header.Header) error {
+// downloadOrExclude relies on the servers' promise to cast no further vote without the allocation.
+func (b *inheritedBlobBlocks) downloadOrExclude(ctx context.Context, reported term.ReportedHeader) error {
+	signed := reported.Header
 	if _, err := b.fetcher.FindByHash(ctx, signed.Hash()); !errors.Is(err, retrieval.ErrNotCertified) && !errors.Is(err, retrieval.ErrNotFound) {
 		return err
 	}
 	data, err := b.fetcher.FetchBlock(ctx, signed)
-	if errors.Is(err, retrieval.ErrUnavailable) { // One pass may have met a timeout.
-		data, err = b.fetcher.FetchBlock(ctx, signed)
-	}
+	isExcluded := err != nil && (!reported.MayHaveVotes || b.fetcher.IsLost(ctx, signed.Hash()))
 	if err != nil {
-		if cause := errors.Join(ctx.Err(), b.witnesses.CheckLinks()); cause != nil {
-			return cause
-		}
-		b.runtime.Logger.Warn("leaving out an uncertified block of blobs that the servers lack", "height", signed.Height, "error", err)
+		b.runtime.Logger.Warn("cannot read an uncertified block of blobs of an earlier term", "height", signed.Height, "is_left_out", isExcluded, "error", err)
 	}
 	b.resultMutex.Lock()
 	defer b.resultMutex.Unlock()
-	if b.excluded[signed] = err != nil; err == nil {
+	if b.excluded[signed] = isExcluded; err == nil {
 		b.downloads[signed] = data
 	}
-	return nil
+	return ctx.Err()
+}
+
+// IsUndecided reports whether block is one of blobs whose bytes the producer lacks, and that may or may not get a certificate.
+func (s *Sequencer) IsUndecided(block *blocklog.Block) bool {
+	return block.Format == header.PayloadBlobs && !block.WasCertified && s.log.GetSnapshot(block).State == blocklog.StateMissing && !s.isInEndedEpoch(block)
+}
+
+// resignAtUndecidedBlock ends the term once a block is undecided, because only an election can free its keys.
+func (s *epochSequencer) resignAtUndecidedBlock(ctx context.Context) {
+	for timing.Sleep(ctx, undecidedInterval) {
+		for _, block := range s.listOwnBlocks(s.log.ListBlocks(blocklog.StateMissing, blocklog.StateMissing)) {
+			if s.IsUndecided(block) {
+				s.resolveFromNetwork(ctx, block)
+			}
+			if s.IsUndecided(block) && s.witnesses.CheckLinks() == nil {
+				s.candidate.Resign(fmt.Errorf("the block of blobs at height %d has neither a file nor a certificate", block.Height))
+				return
+			}
+		}
+	}
 }
 
 // storeDownloads makes the downloaded blocks pending, after the log has adopted their headers.

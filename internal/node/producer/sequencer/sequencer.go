@@ -51,6 +51,7 @@ type Sequencer struct {
 	// appendFailures carries an error after which it is unknown whether a height is bound on disk. The producer then stops.
 	appendFailures chan error
 	retries        retryTable
+	confirmations  confirmationTable
 
 	// inheritedEpochs maps the number of an ended epoch to true once the log has adopted its keys, and to false if they have expired.
 	inheritedEpochs sync.Map

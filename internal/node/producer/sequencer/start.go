@@ -50,7 +50,7 @@ func (s *epochSequencer) runTerms(ctx context.Context) {
 		}
 		if ctx.Err() == nil && !s.hasEnded() {
 			s.setReadiness(context.Cause(held.ctx))
-			s.runtime.Logger.Warn("lost the term to another producer process", "term", held.number)
+			s.runtime.Logger.Warn("the term has ended", "term", held.number, "cause", context.Cause(held.ctx))
 		}
 	}
 }
@@ -82,6 +82,7 @@ func (s *epochSequencer) workInTerm(held *heldTerm) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { s.runRetries(held.ctx) })
+	tasks.Go(func() { s.resignAtUndecidedBlock(held.ctx) })
 	tasks.Go(func() { s.pollNetworkHeight(held.ctx) })
 	for isHeld := true; isHeld; isHeld = timing.Sleep(held.ctx, retryPollInterval) {
 		s.setReadiness(s.checkWorking()) // Any two quorums intersect, so a replaced process is not ready.

@@ -28,8 +28,7 @@ type Submission struct {
 	blocklog.Source
 	// Key is zero for a submission without one.
 	Key header.KeyDigest
-	// PrepareReply, if set, runs once the block has its storage certificate. If it fails,
-	// the receipt counts as not sent, so a retry joins the block.
+	// PrepareReply is that of Delivery.
 	PrepareReply func(ctx context.Context, certified header.Header) error
 }
 
@@ -65,25 +64,18 @@ func (s *Sequencer) Submit(ctx context.Context, submission Submission) (*blocklo
 		return nil, s.addTimeoutCause(err)
 	}
 	defer s.log.AddWaiter(block)()
-	if !isNew {
-		s.retries.endBackoff(block)
-	}
 	if s.log.GetSnapshot(block).State != blocklog.StateCertified || isNew { // Otherwise the servers may need its bytes again.
 		upload.Release()
 	}
-	pending := s.newDelivery(block, isNew, upload.Data)
-	err = pending.prepareReceipt(certifyCtx, submission.PrepareReply)
+	err = s.deliverReceipt(certifyCtx, ctx, Delivery{Block: block, IsNew: isNew, PrepareReply: submission.PrepareReply}, upload.Data())
 	if lost, isLost := errors.AsType[*heightLostError](err); isLost {
 		submission.Body, submission.SetReadDeadline = bytes.NewReader(lost.data), func(time.Time) error { return nil }
 		return s.Submit(certifyCtx, submission)
 	}
-	if err == nil {
-		err = pending.recordReceipt(certifyCtx, ctx)
-	}
 	if errors.Is(err, blocklog.ErrAbandoned) {
 		return nil, err
 	}
-	return block, s.addTimeoutCause(err)
+	return block, err
 }
 
 // addTimeoutCause adds to a timeout the members that the producer waits for. It returns other errors unchanged.
