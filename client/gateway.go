@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync/atomic"
 
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/blob"
@@ -37,6 +38,8 @@ type GatewayReader struct {
 	chain      *epoch.Tracker
 	base       *url.URL
 	httpClient *http.Client
+	// reportedHead is the gateway's latest claim. It only decides whether a follower reads ahead.
+	reportedHead atomic.Uint64
 }
 
 // NewGatewayReader returns a reader of the gateway at gatewayURL. A URL without a scheme uses http.
@@ -45,7 +48,7 @@ func NewGatewayReader(network *Network, gatewayURL string, options GatewayOption
 	if err != nil {
 		return nil, fmt.Errorf("invalid gateway URL: %w", err)
 	}
-	return &GatewayReader{epoch.NewTracker(network), base, cmp.Or(options.HTTPClient, http.DefaultClient)}, nil
+	return &GatewayReader{chain: epoch.NewTracker(network), base: base, httpClient: cmp.Or(options.HTTPClient, http.DefaultClient)}, nil
 }
 
 // GetBlobs is [Reader.GetBlobs]. ErrNotFound and ErrPruned are only the gateway's claims.
@@ -65,25 +68,30 @@ func (g *GatewayReader) GetBlobsByHash(ctx context.Context, height uint64, hash 
 // FollowBlobs is [Reader.FollowBlobs]. Its ErrPruned, and its ErrNotFound of an unused height, are only the gateway's claims.
 // A reply that fails verification also yields an error. A caller that must miss no blob reads each such height elsewhere.
 func (g *GatewayReader) FollowBlobs(ctx context.Context, firstHeight uint64, namespace string) iter.Seq2[BlobList, error] {
-	return func(yield func(BlobList, error) bool) {
-		if err := CheckNamespace(namespace); err != nil {
-			yield(BlobList{}, err)
-			return
-		}
-		for height := max(firstHeight, 1); ctx.Err() == nil; height++ {
-			list, err := retryRead(ctx, func() (BlobList, error) {
-				list, err := g.requestBlobs(ctx, height, namespace, url.Values{"wait": {"true"}})
-				if errors.Is(err, errFutureHeight) {
-					err = ErrUnavailable
-				}
-				return list, err
-			})
-			if list.Height = height; ctx.Err() == nil && !yield(list, err) {
+	if err := CheckNamespace(namespace); err != nil {
+		return func(yield func(BlobList, error) bool) { yield(BlobList{}, err) }
+	}
+	return readAhead(ctx, func(ctx context.Context, start func(blobRead) bool) {
+		for height := max(firstHeight, 1); ; height++ {
+			done := make(chan struct{})
+			isStarted := start(blobRead{height, func() (BlobList, error) {
+				defer close(done)
+				return retryRead(ctx, func() (BlobList, error) { return g.waitForBlobs(ctx, height, namespace) })
+			}})
+			// A follower that is not behind has one request, and so one connection.
+			if !isStarted || height >= g.reportedHead.Load() && !timing.WaitForSignal(ctx, done) {
 				return
 			}
 		}
-		yield(BlobList{}, ctx.Err())
+	})
+}
+
+func (g *GatewayReader) waitForBlobs(ctx context.Context, height uint64, namespace string) (BlobList, error) {
+	list, err := g.requestBlobs(ctx, height, namespace, url.Values{"wait": {"true"}})
+	if errors.Is(err, errFutureHeight) {
+		err = ErrUnavailable
 	}
+	return list, err
 }
 
 func (g *GatewayReader) requestBlobs(ctx context.Context, height uint64, namespace string, query url.Values) (BlobList, error) {
@@ -123,6 +131,9 @@ func (g *GatewayReader) download(ctx context.Context, target *url.URL) ([]byte, 
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	defer response.Body.Close()
+	if head, err := strconv.ParseUint(response.Header.Get("Dasnet-Head"), 10, 64); err == nil {
+		g.reportedHead.Store(head)
+	}
 	content := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), MaxBlobListSize)+bytes.MinRead))
 	if _, err := content.ReadFrom(io.LimitReader(progressReader{response.Body, recordProgress}, MaxBlobListSize)); err != nil {
 		return nil, fmt.Errorf("%w: read the gateway's reply: %w", ErrUnavailable, err)

@@ -41,13 +41,15 @@ type ChainConfig struct {
 type ChainFetcher struct {
 	ChainConfig
 	linkFetches singleflight.Group
-	// settledHeader has been certified for gapTimeout, so no later call of Follow waits for the heights directly below it.
-	settledHeader atomic.Pointer[header.Header]
+	// startedEpoch has a certified block, so a subscription waits for no block of an earlier epoch.
+	startedEpoch atomic.Uint32
 
 	mutex    sync.Mutex
 	fetchers map[*roster.Network]epochFetcher
 	readers  []*transport.Reader
 	isClosed bool
+	// settledHeaders have been certified for gapTimeout, so no later call of Follow waits for the heights directly below one.
+	settledHeaders []header.Header
 	// lowestRetainedEpoch is the highest value that the storage nodes of a latest epoch have reported.
 	lowestRetainedEpoch uint32
 }

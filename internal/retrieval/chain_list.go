@@ -101,7 +101,7 @@ func (s *ChainSubscription) getSubscription(network *roster.Network) *subscripti
 }
 
 // WaitForEntries is Fetcher.ListCertified from height on, but it waits up to about watchTimeout for an entry above height.
-// It waits at the epoch of the next height. Without news it asks the later ones, because an epoch may leave its last heights unused.
+// It waits at the epoch of the next height, unless a later one has a block. Without news it asks the later ones, because an epoch may leave its last heights unused.
 func (s *ChainSubscription) WaitForEntries(ctx context.Context, height uint64) (Listing, error) {
 	c := s.fetcher
 	if sincePoll := time.Since(s.polledAt); sincePoll >= linkPollInterval || min(sincePoll, time.Since(s.advancedAt)) >= watchTimeout {
@@ -112,7 +112,11 @@ func (s *ChainSubscription) WaitForEntries(ctx context.Context, height uint64) (
 	networks := slices.DeleteFunc(c.ListRetainedEpochs(), func(network *roster.Network) bool {
 		return network != c.Chain.Get().Latest() && c.Chain.Get().GetLastHeight(network.Epoch) <= height
 	})
-	listing, err := s.getSubscription(networks[0]).waitForEntries(ctx, height)
+	kind := KindWatchCertified
+	if networks[0].Epoch < c.startedEpoch.Load() {
+		kind = KindListCertified
+	}
+	listing, err := s.getSubscription(networks[0]).requestEntries(ctx, kind, height)
 	if listing = c.clipListing(networks[0], listing); hasEntryAbove(listing, height) {
 		s.advancedAt = time.Now()
 		return listing, nil
@@ -121,6 +125,7 @@ func (s *ChainSubscription) WaitForEntries(ctx context.Context, height uint64) (
 	for _, network := range networks[1:] {
 		later, _ := s.getSubscription(network).getRestrictedFetcher().ListCertified(ctx, height)
 		if later = c.clipListing(network, later); hasEntryAbove(later, height) {
+			c.startedEpoch.Store(max(network.Epoch, c.startedEpoch.Load()))
 			return later, nil
 		}
 	}

@@ -65,6 +65,14 @@ func (f *Fetcher) hasQuorum(counts replyCounts) bool {
 	return counts[roster.RoleStorage] >= f.network.Quorum() && counts[roster.RoleRelay] >= f.requiredRelayCount
 }
 
+// orderNodes returns the servers in the order in which to ask them. A server has links to all its peers anyway, and spreads its requests over them.
+func (f *Fetcher) orderNodes() []roster.NodeID {
+	if f.isServer {
+		return f.health.orderRandomly(f.nodes)
+	}
+	return f.health.orderPreferred(f.nodes)
+}
+
 // response is the outcome of one request.
 type response struct {
 	node  roster.NodeID
@@ -100,7 +108,7 @@ func (f *Fetcher) Request(ctx context.Context, node roster.NodeID, kind transpor
 	switch {
 	case err == nil:
 		if isSmall {
-			f.health.recordLatency(time.Since(start))
+			f.health.recordLatency(node, time.Since(start))
 		}
 	case ctx.Err() == nil, isSmall && time.Since(start) > f.health.getHedgeDelay():
 		f.health.recordFailure(node)
@@ -115,6 +123,8 @@ type query struct {
 	// initialCount servers are asked at once. Each further round asks four
 	// times as many, once the previous round is answered or overdue.
 	initialCount int
+	// isSample means that the first servers must differ between calls, because their replies may omit something.
+	isSample bool
 	// handleReply runs on the caller's goroutine. It returns true to end the
 	// query, or an error if the reply is invalid.
 	handleReply func(node roster.NodeID, reply []byte) (isDone bool, err error)
@@ -132,7 +142,10 @@ func (f *Fetcher) runQuery(ctx context.Context, q query) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
-	remaining := f.health.orderNodes(f.nodes)
+	remaining := f.orderNodes()
+	if q.isSample {
+		remaining = f.health.orderRandomly(f.nodes)
+	}
 	responses := make(chan response, len(remaining))
 	var failures failureSummary
 	var hedge, grace <-chan time.Time

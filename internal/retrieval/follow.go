@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 )
 
@@ -14,6 +16,9 @@ const (
 	// gapTimeout is how long Follow waits for a height below a certified one.
 	// The producer pipelines blocks, so certificates arrive out of order.
 	gapTimeout = 30 * time.Second
+	// Each poll of such a height is a request to every server.
+	minGapPollInterval, maxGapPollInterval = followInterval, 2 * time.Second
+	maxSettledCount                        = 64
 )
 
 // Follow yields one result per height from firstHeight on, in order: the
@@ -45,27 +50,28 @@ func (c *ChainFetcher) Follow(ctx context.Context, firstHeight uint64) iter.Seq2
 // waitForHeight polls height until it is certified or pruned, or until deadline has passed and a quorum denies a certificate.
 // successor is the next certified header.
 func (c *ChainFetcher) waitForHeight(ctx context.Context, height uint64, successor header.Header, deadline time.Time) (Entry, error) {
-	if settled := c.settledHeader.Load(); settled != nil && *settled == successor {
-		deadline = time.Time{}
-	}
-	for {
+	c.mutex.Lock()
+	isSettled := slices.Contains(c.settledHeaders, successor)
+	c.mutex.Unlock()
+	for delay := minGapPollInterval; ; delay = min(2*delay, maxGapPollInterval) {
 		entry, err := c.findInEpoch(ctx, c.Chain.Get().GetNetworkAt(height), height)
 		isDenied := errors.Is(err, ErrNotFound) || errors.Is(err, ErrNotCertified)
-		isUnused := isDenied && time.Now().After(deadline)
-		if isUnused {
-			c.settledHeader.Store(&successor)
+		isUnused := isDenied && (isSettled || !time.Now().Before(deadline))
+		if isUnused && !isSettled {
+			c.addSettledHeader(successor)
 		}
 		if err == nil || ctx.Err() != nil || errors.Is(err, ErrPruned) || isUnused {
 			entry.Header.Height = height
 			return entry, err
 		}
-		waitForNextPoll(ctx)
+		timing.Sleep(ctx, max(minGapPollInterval, min(delay, time.Until(deadline))))
 	}
 }
 
-func waitForNextPoll(ctx context.Context) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(followInterval):
+func (c *ChainFetcher) addSettledHeader(settled header.Header) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !slices.Contains(c.settledHeaders, settled) {
+		c.settledHeaders = append(c.settledHeaders[max(0, len(c.settledHeaders)+1-maxSettledCount):], settled)
 	}
 }

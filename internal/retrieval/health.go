@@ -2,6 +2,8 @@ package retrieval
 
 import (
 	"cmp"
+	"math"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -18,30 +20,60 @@ const (
 	hedgeFactor = 3
 	// suspicionPeriod is how long a server that failed is asked last.
 	suspicionPeriod = 10 * time.Second
+	// nearLatency is the round trip below which no server is preferred to another. Each doubling of it is a further class.
+	nearLatency = 32 * time.Millisecond
 )
 
 // healthTable orders servers by their recent behaviour. It never excludes a
 // server, so a wrong entry costs time only. Its size is bounded by the roster.
 type healthTable struct {
-	mutex    sync.Mutex
-	failedAt map[roster.NodeID]time.Time
-	latency  time.Duration // moving average over small requests
+	mutex   sync.Mutex
+	nodes   map[roster.NodeID]*nodeHealth
+	latency time.Duration // moving average over small requests
+	// lastPosition is at least every nodeHealth.position.
+	lastPosition uint64
+}
+
+type nodeHealth struct {
+	failedAt time.Time
+	// minLatency is 0 until the server answers, so a reader tries unknown servers until it has found near ones.
+	minLatency time.Duration
+	// position is random at first, and last after a failure or a slow transfer.
+	position uint64
 }
 
 func newHealthTable() *healthTable {
-	return &healthTable{failedAt: map[roster.NodeID]time.Time{}, latency: initialLatency}
+	return &healthTable{nodes: map[roster.NodeID]*nodeHealth{}, latency: initialLatency, lastPosition: math.MaxUint32}
+}
+
+func (t *healthTable) getNodeLocked(node roster.NodeID) *nodeHealth {
+	if t.nodes[node] == nil {
+		t.nodes[node] = &nodeHealth{position: uint64(rand.Uint32())}
+	}
+	return t.nodes[node]
 }
 
 func (t *healthTable) recordFailure(node roster.NodeID) {
+	t.demoteNode(node)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.failedAt[node] = time.Now()
+	t.getNodeLocked(node).failedAt = time.Now()
 }
 
-func (t *healthTable) recordLatency(latency time.Duration) {
+// demoteNode puts node behind the other servers of its distance in orderPreferred.
+func (t *healthTable) demoteNode(node roster.NodeID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.lastPosition++
+	t.getNodeLocked(node).position = t.lastPosition
+}
+
+func (t *healthTable) recordLatency(node roster.NodeID, latency time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.latency += (min(latency, maxHedgeDelay) - t.latency) / 4
+	health := t.getNodeLocked(node)
+	health.minLatency = min(latency, cmp.Or(health.minLatency, latency))
 }
 
 // getHedgeDelay returns the age at which a small request is overdue.
@@ -54,22 +86,36 @@ func (t *healthTable) getHedgeDelay() time.Duration {
 func (t *healthTable) isSuspect(node roster.NodeID) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return time.Since(t.failedAt[node]) < suspicionPeriod
+	return t.getNodeLocked(node).isSuspect()
 }
 
-// orderNodes returns a shuffled copy of nodes: storage nodes, then relays, then
-// suspect servers.
-func (t *healthTable) orderNodes(nodes []roster.NodeID) []roster.NodeID {
-	ranks := make(map[roster.NodeID]int, len(nodes))
+func (h *nodeHealth) isSuspect() bool { return time.Since(h.failedAt) < suspicionPeriod }
+
+// orderRandomly returns a shuffled copy of nodes: storage nodes, then relays, then suspect servers.
+func (t *healthTable) orderRandomly(nodes []roster.NodeID) []roster.NodeID {
+	return t.sortNodes(nodes, func(*nodeHealth) uint64 { return uint64(rand.Uint32()) })
+}
+
+// orderPreferred has the groups of orderRandomly, each with the nearest servers first. The order changes only with evidence,
+// so a reader needs few links, and differs between readers, so they spread over the servers. See journal/readers.md.
+func (t *healthTable) orderPreferred(nodes []roster.NodeID) []roster.NodeID {
+	return t.sortNodes(nodes, func(health *nodeHealth) uint64 {
+		return uint64(bits.Len64(uint64(health.minLatency/nearLatency)))<<48 | health.position
+	})
+}
+
+// sortNodes orders each group by getRank, which must be below 1<<56.
+func (t *healthTable) sortNodes(nodes []roster.NodeID, getRank func(*nodeHealth) uint64) []roster.NodeID {
+	ranks := make(map[roster.NodeID]uint64, len(nodes))
+	t.mutex.Lock()
 	for _, node := range nodes {
-		if t.isSuspect(node) {
-			ranks[node] = 2
+		health := t.getNodeLocked(node)
+		if ranks[node] = getRank(health); health.isSuspect() {
+			ranks[node] |= 2 << 56
 		} else if node.Role != roster.RoleStorage {
-			ranks[node] = 1
+			ranks[node] |= 1 << 56
 		}
 	}
-	ordered := slices.Clone(nodes)
-	rand.Shuffle(len(ordered), func(i, j int) { ordered[i], ordered[j] = ordered[j], ordered[i] })
-	slices.SortStableFunc(ordered, func(a, b roster.NodeID) int { return cmp.Compare(ranks[a], ranks[b]) })
-	return ordered
+	t.mutex.Unlock()
+	return slices.SortedFunc(slices.Values(nodes), func(left, right roster.NodeID) int { return cmp.Compare(ranks[left], ranks[right]) })
 }

@@ -55,7 +55,7 @@ func (f *Fetcher) mergeLists(ctx context.Context, r request, serverCount int, ve
 	var prunedHeights []uint64
 	var highestHeight uint64
 	err := f.runQuery(ctx, query{
-		request: r, maxReplySize: maxEntryListSize, initialCount: serverCount,
+		request: r, maxReplySize: maxEntryListSize, initialCount: serverCount, isSample: true,
 		handleReply: func(node roster.NodeID, reply []byte) (bool, error) {
 			list, err := decodeEntryList(reply)
 			if err != nil {

@@ -1,12 +1,14 @@
 package retrieval
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
 	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/wire"
@@ -14,6 +16,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/transport"
 )
 
 const (
@@ -22,9 +25,12 @@ const (
 	systematicShards uint32 = 1<<square.RequiredShardCount - 1
 
 	maxTransfersPerNode = 4
-	// probesPerShard custodians of each preferred shard are probed first.
-	probesPerShard   = 2
-	scheduleInterval = 20 * time.Millisecond
+	// initialProbesPerShard custodians of each preferred shard are probed first, and three times as many in each further round.
+	initialProbesPerShard = 2
+	scheduleInterval      = 20 * time.Millisecond
+	// adequateTransferRate is the bytes per second at which a transfer is never repeated. Concurrent reads share
+	// the reader's link, so each is slower than the round trips suggest, and a duplicate would slow them all further.
+	adequateTransferRate = 2 << 20
 )
 
 // shardJob asks for one verified reply from each of requiredCount distinct
@@ -50,10 +56,17 @@ type holder struct {
 
 // transfer is one request for shard data.
 type transfer struct {
-	holder     *holder
-	shardIndex int
-	start      time.Time
-	err        error // written before the transfer is sent to scheduler.finished
+	holder        *holder
+	shardIndex    int
+	start         time.Time
+	receivedBytes atomic.Int64
+	isOverdue     bool
+	err           error // written before the transfer is sent to scheduler.finished
+}
+
+// getLateness returns the age of t beyond the time that its bytes so far take at adequateTransferRate.
+func (t *transfer) getLateness() time.Duration {
+	return time.Since(t.start) - time.Duration(t.receivedBytes.Load())*time.Second/adequateTransferRate
 }
 
 // scheduler runs one shardJob. It first probes servers for the shards that they
@@ -69,7 +82,7 @@ type scheduler struct {
 
 	unprobed          []roster.NodeID
 	pendingProbeCount int
-	probeRoundSize    int
+	probesPerShard    int
 	probeRoundStart   time.Time
 
 	holders        []*holder
@@ -82,10 +95,12 @@ type scheduler struct {
 // runShardJob returns after every call to job.acceptReply has returned.
 func (f *Fetcher) runShardJob(ctx context.Context, job shardJob) error {
 	s := &scheduler{
-		fetcher:  f,
-		job:      job,
-		probes:   make(chan response, len(f.nodes)),
-		finished: make(chan *transfer, len(f.nodes)*maxTransfersPerNode),
+		fetcher:        f,
+		job:            job,
+		unprobed:       f.orderNodes(),
+		probesPerShard: initialProbesPerShard,
+		probes:         make(chan response, len(f.nodes)),
+		finished:       make(chan *transfer, len(f.nodes)*maxTransfersPerNode),
 	}
 	defer s.group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -93,7 +108,6 @@ func (f *Fetcher) runShardJob(ctx context.Context, job shardJob) error {
 	ticker := time.NewTicker(scheduleInterval)
 	defer ticker.Stop()
 
-	s.orderProbes()
 	for s.countVerified() < job.requiredCount {
 		if err := ctx.Err(); err != nil {
 			return err
@@ -112,6 +126,11 @@ func (f *Fetcher) runShardJob(ctx context.Context, job shardJob) error {
 			reportProgress(ctx, s.countVerified(), job.requiredCount)
 		}
 	}
+	for _, overtaken := range s.active {
+		if overtaken.isOverdue {
+			f.health.demoteNode(overtaken.holder.node)
+		}
+	}
 	return nil
 }
 
@@ -126,29 +145,35 @@ func (s *scheduler) getPreferredShards() uint32 {
 	return s.job.usableShards
 }
 
-// orderProbes makes a random cover of the preferred shards by their custodians
-// the first probe round.
-func (s *scheduler) orderProbes() {
+// takeProbeRound removes the next servers to probe from s.unprobed: a cover of shards by s.probesPerShard of their custodians.
+// After the first round, other servers replace the custodians that are lacking, because any may have the block in memory.
+func (s *scheduler) takeProbeRound(shards uint32) []roster.NodeID {
 	var coverCounts [square.ShardCount]int
 	isUncovered := func(shardIndex int) bool {
-		return s.getPreferredShards()>>shardIndex&1 == 1 && coverCounts[shardIndex] < probesPerShard
+		return shards>>shardIndex&1 == 1 && coverCounts[shardIndex] < s.probesPerShard
 	}
 	var cover, others []roster.NodeID
-	for _, node := range s.fetcher.health.orderNodes(s.fetcher.nodes) {
-		var shards []int
+	for _, node := range s.unprobed {
+		var custodyShards []int
 		if node.Role == roster.RoleStorage && !s.fetcher.health.isSuspect(node) {
-			shards = custody.GetStorageShards(len(s.fetcher.network.Storage), node.Index)
+			custodyShards = custody.GetStorageShards(len(s.fetcher.network.Storage), node.Index)
 		}
-		if !slices.ContainsFunc(shards, isUncovered) {
+		if !slices.ContainsFunc(custodyShards, isUncovered) {
 			others = append(others, node)
 			continue
 		}
 		cover = append(cover, node)
-		for _, shardIndex := range shards {
+		for _, shardIndex := range custodyShards {
 			coverCounts[shardIndex]++
 		}
 	}
-	s.unprobed, s.probeRoundSize = append(cover, others...), max(len(cover), probesPerShard)
+	minCount := s.probesPerShard
+	if s.probesPerShard > initialProbesPerShard {
+		minCount *= bits.OnesCount32(shards)
+	}
+	addedCount := min(max(minCount-len(cover), 0), len(others))
+	s.unprobed, s.probesPerShard = others[addedCount:], 3*s.probesPerShard
+	return append(cover, others[:addedCount]...)
 }
 
 // startRequests starts as many transfers as are missing, and probes more
@@ -160,7 +185,7 @@ func (s *scheduler) startRequests(ctx context.Context) {
 	for bits.OnesCount32(expectedShards) < s.job.requiredCount {
 		chosen, shardIndex := s.chooseTransfer(s.job.usableShards&^expectedShards, overdueShards, expectsProbes)
 		if (chosen == nil || chosen.isSuspect) && !expectsProbes && len(s.unprobed) > 0 {
-			s.startProbeRound(ctx)
+			s.startProbeRound(ctx, cmp.Or(s.getPreferredShards()&^expectedShards, s.job.usableShards&^expectedShards))
 			return
 		}
 		if chosen == nil {
@@ -178,12 +203,12 @@ func (s *scheduler) startRequests(ctx context.Context) {
 func (s *scheduler) classifyTransfers(hedgeDelay time.Duration) (expectedShards, overdueShards uint32) {
 	expectedShards = s.verifiedShards
 	for i, active := range s.active {
-		age := time.Since(active.start)
+		age := active.getLateness()
 		isOverdue := age > 4*hedgeDelay && i < bits.Len64(uint64(time.Since(s.active[0].start)/(4*hedgeDelay)))
 		if len(s.durations) > 0 {
 			isOverdue = age > max(2*hedgeDelay, hedgeFactor*s.durations[len(s.durations)/2])
 		}
-		if isOverdue {
+		if active.isOverdue = isOverdue; isOverdue {
 			active.holder.isSuspect = true
 			overdueShards |= 1 << active.shardIndex
 		} else {
@@ -225,16 +250,14 @@ func (s *scheduler) chooseTransfer(candidates, overdueShards uint32, expectsProb
 	return best, shardIndex
 }
 
-func (s *scheduler) startProbeRound(ctx context.Context) {
-	round := s.unprobed[:min(s.probeRoundSize, len(s.unprobed))]
+func (s *scheduler) startProbeRound(ctx context.Context, missingShards uint32) {
+	round := s.takeProbeRound(missingShards)
 	for _, node := range round {
 		s.group.Go(func() {
 			s.probes <- s.fetcher.sendRequest(ctx, node, request{kind: KindGetHeldShards, hash: s.job.hash}, 4)
 		})
 	}
-	s.unprobed = s.unprobed[len(round):]
 	s.pendingProbeCount += len(round)
-	s.probeRoundSize *= 3
 	s.probeRoundStart = time.Now()
 }
 
@@ -258,7 +281,11 @@ func (s *scheduler) startTransfer(ctx context.Context, from *holder, shardIndex 
 	s.active = append(s.active, started)
 	s.group.Go(func() {
 		r, maxReplySize := s.job.buildRequest(shardIndex)
-		result := s.fetcher.sendRequest(ctx, from.node, r, maxReplySize)
+		reportToRead := transport.GetReplyProgress(ctx)
+		result := s.fetcher.sendRequest(transport.WithReplyProgress(ctx, func(byteCount int) {
+			started.receivedBytes.Add(int64(byteCount))
+			reportToRead(byteCount)
+		}), from.node, r, maxReplySize)
 		if started.err = result.err; started.err == nil {
 			if started.err = s.job.acceptReply(shardIndex, result.reply); started.err != nil {
 				s.fetcher.health.recordFailure(from.node)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/transport"
 )
 
 const (
@@ -34,14 +35,14 @@ type subscription struct {
 // subscribe returns a subscription. It holds no resources between calls.
 func (f *Fetcher) subscribe() *subscription { return &subscription{fetcher: f, rotatedAt: time.Now()} }
 
-// waitForEntries is ListCertified from height on, but it waits up to about watchTimeout for an entry above height.
-func (s *subscription) waitForEntries(ctx context.Context, height uint64) (Listing, error) {
+// requestEntries is ListCertified from height on, but it waits up to about watchTimeout for an entry above height if kind is KindWatchCertified.
+func (s *subscription) requestEntries(ctx context.Context, kind transport.Kind, height uint64) (Listing, error) {
 	if !timing.Sleep(ctx, time.Until(s.nextRequestAt)) {
 		return Listing{}, ctx.Err()
 	}
 	s.nextRequestAt = time.Now().Add(followInterval)
 	restricted := s.getRestrictedFetcher()
-	listing, err := restricted.mergeLists(ctx, request{kind: KindWatchCertified, height: height}, len(s.nodes), s.newest)
+	listing, err := restricted.mergeLists(ctx, request{kind: kind, height: height}, len(s.nodes), s.newest)
 	if count := len(listing.Entries); count > 0 {
 		if s.newest = listing.Entries[count-1]; s.newest.Header.Height > height {
 			s.nextRequestAt = time.Time{}
@@ -70,7 +71,7 @@ func (s *subscription) selectNodes() {
 		s.nodes = s.nodes[1:]
 	}
 	s.rotatedAt = time.Now()
-	others := slices.DeleteFunc(s.fetcher.health.orderNodes(s.fetcher.nodes), func(node roster.NodeID) bool { return slices.Contains(previous, node) })
+	others := slices.DeleteFunc(s.fetcher.health.orderRandomly(s.fetcher.nodes), func(node roster.NodeID) bool { return slices.Contains(previous, node) })
 	if len(others) == 0 {
 		s.nodes = previous
 		return

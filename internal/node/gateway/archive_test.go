@@ -95,7 +95,7 @@ func (f *archiveFixture) runArchiver(store archive.Store, duration time.Duration
 	defer cancel()
 	source := f.newSource(false)
 	started, err := archiver.Open(ctx, archiver.Config{
-		Fetcher: source.fetcher, Archive: archive.New(store, source.fetcher.Chain),
+		Fetcher: source.fetcher, FetchBlock: source.downloadData, Archive: archive.New(store, source.fetcher.Chain),
 		Logger: source.config.Logger, Reporter: source.reporter, Metrics: f.metrics,
 	})
 	requireNoError(f.t, err)

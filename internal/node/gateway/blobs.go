@@ -111,32 +111,38 @@ func (h *handler) sendBlobs(writer http.ResponseWriter, request *http.Request) e
 	}
 	entries := index.Select(namespace)
 	_, length := entries.GetRange()
-	lease := h.bufferedBytes.NewLease()
-	defer lease.Release()
-	if err := resizeLease(ctx, lease, base64.StdEncoding.EncodedLen(length)+blobOverhead*len(entries)); err != nil {
-		return err
+	if format == "json" {
+		length = base64.StdEncoding.EncodedLen(length)
 	}
-	reply, err := h.cache.getBlock(ctx, deriveCacheKey("blobs", entry.Header.Hash(), namespace, format), func() ([]byte, error) {
-		list, err := index.ReadBlobs(entry, namespace, func(offset, length int) ([]byte, error) { return h.proveRange(ctx, entry, offset, length) })
-		if err != nil || format == "binary" {
-			return list.Encode(), err
-		}
-		return json.Marshal(list)
+	reply, err := h.replies.loadReply(ctx, deriveCacheKey("blobs", entry.Header.Hash(), namespace, format), length+blobOverhead*len(entries), func() ([]byte, error) {
+		return h.getBlobList(ctx, entry, index, namespace, format)
 	})
 	if err != nil {
 		return err
 	}
+	head, _ := h.head.getHeight()
+	writer.Header().Set("Dasnet-Head", strconv.FormatUint(head, 10))
 	writer.Header().Set("Content-Type", blobContentTypes[format])
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
-	h.sendBody(ctx, writer, lease, reply)
+	h.sendReply(ctx, writer, reply)
 	return nil
 }
 
-func resizeLease(ctx context.Context, lease *service.Lease, length int) error {
-	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
-	defer cancel()
-	if err := lease.Resize(ctx, length); err != nil {
-		return fmt.Errorf("overloaded: wait for buffer memory: %w", err)
-	}
-	return nil
+// getBlobList derives the JSON form from the binary one, so both need one download.
+func (h *handler) getBlobList(ctx context.Context, entry retrieval.Entry, index retrieval.ProvenIndex, namespace, format string) ([]byte, error) {
+	return h.cache.getBlock(ctx, deriveCacheKey("blobs", entry.Header.Hash(), namespace, format), func() ([]byte, error) {
+		if format == "binary" {
+			list, err := index.ReadBlobs(entry, namespace, func(offset, length int) ([]byte, error) { return h.proveRange(ctx, entry, offset, length) })
+			return list.Encode(), err
+		}
+		encoded, err := h.getBlobList(ctx, entry, index, namespace, "binary")
+		if err != nil {
+			return nil, err
+		}
+		list, err := blob.DecodeList(encoded)
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(list)
+	})
 }

@@ -125,7 +125,7 @@ func TestReadersOfANamespaceShareOneSmallDownload(t *testing.T) {
 		}
 		readers.Wait()
 		replyLength := g.get("/v1/blocks/1/blobs/small").Body.Len()
-		if downloaded := cluster.ReplyBytes.Load(); downloaded > 2*length+15_000 || // once for each format
+		if downloaded := cluster.ReplyBytes.Load(); downloaded > length+15_000 ||
 			replyLength > (length+8000)*4/3 {
 			t.Errorf("the gateway downloaded %d bytes and replied with %d for a blob of %d", downloaded, replyLength, length)
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
@@ -30,6 +31,8 @@ type cachedBlock struct {
 	data     []byte
 	err      error
 	loadedAt time.Time
+	// counter is the value of an entry of addToCounter.
+	counter atomic.Int64
 }
 
 func (b *cachedBlock) getSize() int { return max(len(b.data), minCachedSize) }
@@ -71,6 +74,23 @@ func (c *blockCache) getBlock(ctx context.Context, hash header.Hash, load func()
 			return block.data, block.err
 		}
 	}
+}
+
+// hasBlock reports whether getBlock would not call its load function.
+func (c *blockCache) hasBlock(hash header.Hash) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.evictLocked()
+	return c.blocks[hash] != nil
+}
+
+// addToCounter returns the sum of the amounts under key. The sum is evicted like a block, so before any that is loaded later.
+func (c *blockCache) addToCounter(key header.Hash, amount int) int {
+	entry, isNew := c.findOrAddBlock(key)
+	if isNew {
+		c.finishLoad(entry, nil, nil)
+	}
+	return int(entry.counter.Add(int64(amount)))
 }
 
 func (c *blockCache) findOrAddBlock(hash header.Hash) (block *cachedBlock, isNew bool) {

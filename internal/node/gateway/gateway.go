@@ -11,10 +11,7 @@ import (
 	"log"
 	"log/slog"
 	"net/http"
-	"slices"
-	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -40,9 +37,9 @@ const (
 	// maxRequestCount bounds the requests whose block is not yet rebuilt.
 	maxRequestCount = 256
 	// maxDecodingBytes bounds the total length of the blocks being rebuilt.
-	// Rebuilding takes about six times a block's length in memory.
-	maxDecodingBytes = square.MaxBlockLength
-	// maxBufferedBytes also covers rebuilt blocks that are being sent.
+	// Rebuilding takes about six times a block's length in memory. With two, one downloads while the other is decoded.
+	maxDecodingBytes = 2 * square.MaxBlockLength
+	// maxBufferedBytes bounds the distinct replies that are being loaded or sent.
 	maxBufferedBytes = 8 * square.MaxBlockLength
 	// queueTimeout bounds each wait for memory. The read itself continues while it makes progress.
 	queueTimeout = 30 * time.Second
@@ -80,9 +77,9 @@ type handler struct {
 	invalidCount               prometheus.Counter
 	requests, decodingBytes    *semaphore.Weighted
 	forwardedRequests, lookups *semaphore.Weighted
-	head                       atomic.Uint64 // the highest certified height that a lookup has found
+	head                       *headTracker
 	proxyErrorLog              *log.Logger
-	bufferedBytes              *service.Budget
+	replies                    *replyTable
 	cache                      *blockCache
 }
 
@@ -144,7 +141,8 @@ func newHandler(config HandlerConfig, countDrop func(reason string)) (*handler, 
 		proxyErrorLog:     service.NewHTTPErrorLog(config.Logger),
 		decodingBytes:     semaphore.NewWeighted(maxDecodingBytes),
 		cache:             newBlockCache(config.cacheBytes),
-		bufferedBytes:     service.NewBudget(maxBufferedBytes),
+		replies:           newReplyTable(maxBufferedBytes),
+		head:              newHeadTracker(config.Fetcher),
 	}, nil
 }
 
@@ -208,9 +206,7 @@ func (h *handler) sendBlock(writer http.ResponseWriter, request *http.Request) e
 	if err != nil {
 		return err
 	}
-	lease := h.bufferedBytes.NewLease()
-	defer lease.Release()
-	block, err := h.readBlock(ctx, reference, lease)
+	reply, err := h.loadCommittedBytes(ctx, reference)
 	if err != nil {
 		return err
 	}
@@ -218,23 +214,8 @@ func (h *handler) sendBlock(writer http.ResponseWriter, request *http.Request) e
 		h.recordServedBlock(ctx, altda.GetBlockID(reference.entry.Header))
 	}
 	setBlockHeaders(writer.Header())
-	h.sendBody(ctx, writer, lease, block)
+	h.sendReply(ctx, writer, reply)
 	return nil
-}
-
-// sendBody completes a reply with status 200. lease covers body.
-func (h *handler) sendBody(ctx context.Context, writer http.ResponseWriter, lease *service.Lease, body []byte) {
-	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	service.LimitUnsentBytes(ctx)
-	transfer := lease.StartTransfer(http.NewResponseController(writer).SetWriteDeadline)
-	for chunk := range slices.Chunk(body, service.ProgressUnit) {
-		if _, err := writer.Write(chunk); err != nil {
-			h.countDrop("read_interrupted")
-			break
-		}
-		transfer.RecordProgress(len(chunk))
-	}
-	_ = transfer.Finish() // The client detects a failed write from Content-Length.
 }
 
 func setBlockHeaders(fields http.Header) {
@@ -242,8 +223,7 @@ func setBlockHeaders(fields http.Header) {
 	fields.Set("X-Content-Type-Options", "nosniff")
 }
 
-// readBlock returns the committed bytes, and grows lease to their length.
-func (h *handler) readBlock(ctx context.Context, reference blockReference, lease *service.Lease) ([]byte, error) {
+func (h *handler) loadCommittedBytes(ctx context.Context, reference blockReference) (*sharedReply, error) {
 	if !h.requests.TryAcquire(1) {
 		return nil, errTooManyReads
 	}
@@ -257,19 +237,21 @@ func (h *handler) readBlock(ctx context.Context, reference blockReference, lease
 	}
 	blockLength := entry.Header.Commitment.BlockLength
 	length := cmp.Or(reference.length, blockLength)
-	if err := resizeLease(ctx, lease, length); err != nil {
-		return nil, err
-	}
-	if length < blockLength {
-		return h.readRange(ctx, entry, reference.offset, length)
-	}
-	return h.getBlock(ctx, entry)
+	return h.replies.loadReply(ctx, deriveCacheKey("range", entry.Header.Hash(), reference.offset, length), length, func() ([]byte, error) {
+		if length < blockLength {
+			return h.readRange(ctx, entry, reference.offset, length)
+		}
+		block, err := h.getBlock(ctx, entry)
+		return block.getData(), err
+	})
 }
 
-func (h *handler) getBlock(ctx context.Context, entry retrieval.Entry) ([]byte, error) {
-	return h.cache.getBlock(ctx, entry.Header.Hash(), func() ([]byte, error) { return h.loadBlock(ctx, entry) })
+func (h *handler) getBlock(ctx context.Context, entry retrieval.Entry) (verifiedBlock, error) {
+	encoded, err := h.cache.getBlock(ctx, entry.Header.Hash(), func() ([]byte, error) { return h.loadBlock(ctx, entry) })
+	return verifiedBlock{entry.Header.Commitment.Geometry(), encoded}, err
 }
 
+// loadBlock returns verifiedBlock.encoded.
 func (h *handler) loadBlock(ctx context.Context, entry retrieval.Entry) ([]byte, error) {
 	length := entry.Header.Commitment.BlockLength
 	// The lease may have been granted just before its timeout, at the cost of another transfer.

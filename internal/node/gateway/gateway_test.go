@@ -22,7 +22,6 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
 	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
-	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/server/service/servicetest"
 )
 
@@ -204,7 +203,7 @@ func TestClientsThatDoNotReadAreEvictedAndSlowOnesAreNot(t *testing.T) {
 		data := retrievaltest.GenerateData(1, 512<<10)
 		path := formatPath(t, cluster, cluster.AddBlock(1, data))
 		limited := newTestHandler(t, cluster, HandlerConfig{})
-		limited.bufferedBytes = service.NewBudget(8 * len(data))
+		limited.replies = newReplyTable(8 * len(data))
 		var dropReasons sync.Map
 		limited.countDrop = func(reason string) { dropReasons.Store(reason, nil) }
 		server := servicetest.NewMemoryServer(t, newMux(limited))
@@ -213,12 +212,12 @@ func TestClientsThatDoNotReadAreEvictedAndSlowOnesAreNot(t *testing.T) {
 		defer slowClient.Wait()
 		slowClient.Go(func() { requireDownload(t, server, path, 64<<10, data) })
 		synctest.Wait()
-		for range 16 {
-			server.SendText("GET " + path + " HTTP/1.1\r\nHost: gateway\r\n\r\n")
+		for height := range uint64(16) { // Readers of one block would share their buffer.
+			server.SendText("GET " + formatPath(t, cluster, cluster.AddBlock(2+height, data)) + " HTTP/1.1\r\nHost: gateway\r\n\r\n")
 		}
 		synctest.Wait()
 		start := time.Now()
-		requireDownload(t, server, path, 1<<30, data)
+		requireDownload(t, server, formatPath(t, cluster, cluster.AddBlock(18, data)), 1<<30, data)
 		if elapsed := time.Since(start); elapsed > 3*time.Second {
 			t.Errorf("read behind stalled clients took %v, expected at most 3s", elapsed)
 		}
@@ -245,7 +244,7 @@ func TestReadOverSlowLinksSucceeds(t *testing.T) {
 func TestReadThatGetsItsBufferLateStillWaitsForDecodingMemory(t *testing.T) {
 	runArchiveTest(t, func(t *testing.T, f *archiveFixture) {
 		path, h := formatPath(t, f.Cluster, f.addBlock(1)), newTestHandler(t, f.Cluster, HandlerConfig{})
-		lease := h.bufferedBytes.NewLease()
+		lease := h.replies.budget.NewLease()
 		requireNoError(t, lease.Resize(t.Context(), maxBufferedBytes))
 		requireNoError(t, h.decodingBytes.Acquire(t.Context(), maxDecodingBytes))
 		time.AfterFunc(queueTimeout-2*time.Second, lease.Release)

@@ -14,13 +14,12 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/rangeproof"
 	"github.com/baltra/dasnet/internal/retrieval"
-	"github.com/baltra/dasnet/internal/square"
 )
 
 // heightWaitTimeout bounds the wait for a future block. It exceeds the 30 s after which retrieval.ChainFetcher.Follow skips a height.
 const heightWaitTimeout = 40 * time.Second
 
-// maxAwaitedCount heights above the head can be waited for. Each has a subscription, and those of one gateway interrupt each other at a server.
+// maxAwaitedCount heights above the head can be waited for. Each takes one of handler.lookups.
 const maxAwaitedCount = 16
 
 var errUnusedHeight = errors.New("the height has no certified block, although greater ones have had one for 30 s")
@@ -37,7 +36,7 @@ func (h *handler) findSelectedEntry(ctx context.Context, selector blockSelector)
 		defer h.lookups.Release(1)
 		entry, err := h.lookUpEntry(ctx, selector)
 		if err == nil {
-			h.raiseHead(entry.Header.Height)
+			h.head.raiseHeight(entry.Header.Height)
 		}
 		return append(entry.Header.Append(nil), entry.Certificate...), err
 	})
@@ -76,27 +75,30 @@ func (h *handler) lookUpEntry(ctx context.Context, selector blockSelector) (entr
 	return entry, fmt.Errorf("the archive: %w; the servers: %s", archiveErr, err.Error())
 }
 
-func (h *handler) raiseHead(height uint64) {
-	for known := h.head.Load(); known < height && !h.head.CompareAndSwap(known, height); known = h.head.Load() {
-	}
-}
-
 // isNearHead reports whether a request may wait for height. It asks the servers for the head at most once per cacheLifetime.
 func (h *handler) isNearHead(ctx context.Context, height uint64) bool {
-	if height > h.head.Load()+maxAwaitedCount {
+	if head, raisedAt := h.head.getHeight(); height > head+maxAwaitedCount || height > head && time.Since(raisedAt) > cacheLifetime {
 		_, _ = h.cache.getBlock(ctx, deriveCacheKey("head"), func() ([]byte, error) {
 			latest, err := h.Fetcher.FindLatest(ctx)
-			h.raiseHead(max(latest.ReportedHead, latest.Certified.Header.Height))
+			h.head.raiseHeight(max(latest.ReportedHead, latest.Certified.Header.Height))
 			return nil, err
 		})
 	}
-	return height <= h.head.Load()+maxAwaitedCount
+	head, _ := h.head.getHeight()
+	return height <= head+maxAwaitedCount
 }
 
 // waitForEntry uses a subscription to two servers, whereas the denial of a future height takes a request to each of them.
 func (h *handler) waitForEntry(ctx context.Context, height uint64) (retrieval.Entry, error) {
 	waitCtx, cancel := context.WithTimeout(ctx, heightWaitTimeout)
 	defer cancel()
+	if entry := h.head.waitForHeight(waitCtx, height); entry.IsCertified() {
+		return entry, nil
+	}
+	entry, lookupErr := h.Fetcher.FindByHeight(ctx, height)
+	if lookupErr == nil || errors.Is(lookupErr, retrieval.ErrPruned) {
+		return entry, lookupErr
+	}
 	for entry, err := range h.Fetcher.Follow(waitCtx, height) {
 		if waitCtx.Err() != nil {
 			break
@@ -106,7 +108,7 @@ func (h *handler) waitForEntry(ctx context.Context, height uint64) (retrieval.En
 		}
 		return entry, err
 	}
-	return h.Fetcher.FindByHeight(ctx, height)
+	return retrieval.Entry{}, lookupErr
 }
 
 // findArchivedID returns the only archived block of height.
@@ -126,13 +128,18 @@ func (s *archiveSource) findArchivedID(ctx context.Context, height uint64) (id a
 	return id, nil
 }
 
+// The cost of a range to the servers is its length, and at least minRangeCost. blockReadOverhead lets the namespaces of a block be read one by one.
+const minRangeCost, blockReadOverhead = 16 << 10, 1 << 20
+
 // errNeedsBlock means that a range must be taken from its whole block.
 var errNeedsBlock = errors.New("the range needs its whole block")
 
-// fetchCells downloads only the proven cells of a range. It returns errNeedsBlock if their servers
-// are down, or if the gateway has an archive, whose objects can be verified only as a whole.
+// fetchCells downloads only the proven cells of a range. It returns errNeedsBlock if their servers are down, if the block is cached
+// or its ranges have cost as much as it does, or if the gateway has an archive, whose objects can be verified only as a whole.
 func (h *handler) fetchCells(ctx context.Context, entry retrieval.Entry, offset, length int) ([]byte, error) {
-	if _, hasArchive := h.source.(*archiveSource); hasArchive {
+	hash, maxCost := entry.Header.Hash(), entry.Header.Commitment.BlockLength+blockReadOverhead
+	if _, hasArchive := h.source.(*archiveSource); hasArchive || h.cache.hasBlock(hash) ||
+		h.cache.addToCounter(deriveCacheKey("range cost", hash), max(length, minRangeCost)) > maxCost {
 		return nil, errNeedsBlock
 	}
 	proven, err := h.Fetcher.FetchProvenCells(ctx, entry.Header, offset, length)
@@ -155,7 +162,7 @@ func (h *handler) readRange(ctx context.Context, entry retrieval.Entry, offset, 
 		if err != nil {
 			return nil, err
 		}
-		return slices.Clone(block[offset:][:length]), nil // A slow client must not keep the whole block in memory.
+		return slices.Clone(block.getData()[offset:][:length]), nil // A slow client must not keep the whole block in memory.
 	})
 }
 
@@ -168,31 +175,9 @@ func (h *handler) proveRange(ctx context.Context, entry retrieval.Entry, offset,
 	if proven, err := h.fetchCells(ctx, entry, offset, length); !errors.Is(err, errNeedsBlock) {
 		return proven, err
 	}
-	commitment, hash := entry.Header.Commitment, entry.Header.Hash()
 	block, err := h.getBlock(ctx, entry)
 	if err != nil {
 		return nil, err
 	}
-	encodedRoots, err := h.cache.getBlock(ctx, deriveCacheKey("roots", hash), func() ([]byte, error) { return h.computeRoots(ctx, commitment, block) })
-	if err != nil {
-		return nil, err
-	}
-	roots, err := square.DecodeRootList(commitment.Geometry(), encodedRoots)
-	if err != nil {
-		return nil, err
-	}
-	return rangeproof.ProveWithRoots(commitment.Geometry(), roots, block, offset, length)
-}
-
-func (h *handler) computeRoots(ctx context.Context, commitment square.Commitment, block []byte) ([]byte, error) {
-	if err := h.decodingBytes.Acquire(ctx, int64(len(block))); err != nil {
-		return nil, err
-	}
-	defer h.decodingBytes.Release(int64(len(block)))
-	extended, err := commitment.Extend(block)
-	if err != nil {
-		return nil, err
-	}
-	defer extended.Release()
-	return extended.RootList().Encode(), nil
+	return block.proveRange(offset, length)
 }

@@ -42,19 +42,17 @@ func (h *handler) sendRangeProof(writer http.ResponseWriter, request *http.Reque
 	if _, err := rangeproof.FindCells(entry.Header.Commitment.Geometry(), offset, length); err != nil {
 		return fmt.Errorf("%w: %w", errMalformedRequest, err)
 	}
-	lease := h.bufferedBytes.NewLease()
-	defer lease.Release()
-	if err := resizeLease(ctx, lease, length); err != nil {
-		return err
-	}
-	reply, err := h.cache.getBlock(ctx, deriveCacheKey("proof", entry.Header.Hash(), offset, length), func() ([]byte, error) {
-		cells, err := h.proveRange(ctx, entry, offset, length)
-		return rangeproof.Proof{Header: entry.Header, Certificate: entry.Certificate, Offset: offset, Length: length, Cells: cells}.Encode(), err
+	key := deriveCacheKey("proof", entry.Header.Hash(), offset, length)
+	reply, err := h.replies.loadReply(ctx, key, length, func() ([]byte, error) {
+		return h.cache.getBlock(ctx, key, func() ([]byte, error) {
+			cells, err := h.proveRange(ctx, entry, offset, length)
+			return rangeproof.Proof{Header: entry.Header, Certificate: entry.Certificate, Offset: offset, Length: length, Cells: cells}.Encode(), err
+		})
 	})
 	if err != nil {
 		return err
 	}
 	setBlockHeaders(writer.Header())
-	h.sendBody(ctx, writer, lease, reply)
+	h.sendReply(ctx, writer, reply)
 	return nil
 }

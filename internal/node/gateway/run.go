@@ -125,7 +125,7 @@ func startArchive(ctx context.Context, source *archiveSource, metrics prometheus
 			return nil
 		}
 		started, err := archiver.Open(startCtx, archiver.Config{
-			Fetcher: source.fetcher, Archive: source.archive, Logger: source.config.Logger,
+			Fetcher: source.fetcher, FetchBlock: source.downloadData, Archive: source.archive, Logger: source.config.Logger,
 			Reporter: source.reporter, Metrics: metrics, IgnoreLostBelow: source.options.IgnoreLostBelow,
 		})
 		if err != nil {

@@ -30,6 +30,7 @@ type blockSource interface {
 	// findEntry returns the certified header of a legacy commitment. Its error wraps
 	// retrieval.ErrNotFound only if neither the servers nor the archive have the block.
 	findEntry(ctx context.Context, id altda.BlockID) (retrieval.Entry, error)
+	// readBlock returns the result of encodeVerifiedBlock.
 	readBlock(ctx context.Context, entry retrieval.Entry) ([]byte, error)
 	// readRollupRecord returns the height in the archive's archive.RollupRecord, or 0.
 	readRollupRecord(ctx context.Context) uint64
@@ -49,7 +50,12 @@ func (s networkSource) findEntry(ctx context.Context, id altda.BlockID) (retriev
 }
 
 func (s networkSource) readBlock(ctx context.Context, entry retrieval.Entry) ([]byte, error) {
-	return s.fetcher.FetchBlock(ctx, entry.Header)
+	decoded, err := s.fetcher.FetchSquare(ctx, entry.Header)
+	if err != nil {
+		return nil, err
+	}
+	defer decoded.Release()
+	return encodeVerifiedBlock(decoded.Block(), decoded.RootList()), nil
 }
 
 // archiveSource reads from an archive, and from the network what the archive does not supply.
@@ -60,6 +66,8 @@ type archiveSource struct {
 	options     Options
 	reporter    *archiver.Reporter
 	rosterCheck *rosterCheck
+	// downloads has the newest blocks from the servers.
+	downloads *blockCache
 	// archiver is nil while the archive is not written.
 	archiver *archiver.Archiver
 	// stalledReadCount counts the reads of the archive that still run after archiveTimeout.
@@ -70,6 +78,7 @@ func newArchiveSource(config HandlerConfig, options Options, metrics prometheus.
 	return &archiveSource{
 		networkSource: networkSource{config.Fetcher}, archive: archive.New(options.Archive, config.Fetcher.Chain),
 		config: config, options: options, reporter: archiver.NewReporter(config.Logger, metrics), rosterCheck: config.rosterCheck,
+		downloads: newBlockCache(min(options.CacheBytes, maxDecodingBytes)),
 	}
 }
 
@@ -143,14 +152,29 @@ func (s *archiveSource) findEntry(ctx context.Context, id altda.BlockID) (retrie
 // covers a block that the archiver cannot see because no server has its certificate.
 func (s *archiveSource) readBlock(ctx context.Context, entry retrieval.Entry) ([]byte, error) {
 	return readArchiveFirst(ctx, s, func(ctx context.Context) ([]byte, error) {
-		return s.archive.ReadBlock(ctx, entry.Header)
+		block, err := s.archive.ReadBlock(ctx, entry.Header)
+		if err != nil {
+			return nil, err
+		}
+		return encodeVerifiedBlock(block.Data, block.Roots), nil
 	}, func(archiveErr error) ([]byte, error) {
-		block, err := s.networkSource.readBlock(ctx, entry)
+		block, err := s.downloadBlock(ctx, entry)
 		if err == nil {
 			s.requestCopy(ctx, entry, archiveErr)
 		}
 		return block, err
 	})
+}
+
+// downloadBlock lets the archiver and the followers of a new block, which need it at about the same time, share one download.
+func (s *archiveSource) downloadBlock(ctx context.Context, entry retrieval.Entry) ([]byte, error) {
+	return s.downloads.getBlock(ctx, entry.Header.Hash(), func() ([]byte, error) { return s.networkSource.readBlock(ctx, entry) })
+}
+
+// downloadData is archiver.Config.FetchBlock.
+func (s *archiveSource) downloadData(ctx context.Context, entry retrieval.Entry) ([]byte, error) {
+	encoded, err := s.downloadBlock(ctx, entry)
+	return verifiedBlock{entry.Header.Commitment.Geometry(), encoded}.getData(), err
 }
 
 // requestCopy waits shortly for the copy, because a crash loses the request, unless archiveErr shows an outage of the store.

@@ -41,11 +41,13 @@ const (
 // Config holds the inputs of Open.
 type Config struct {
 	// Fetcher and Archive share one epoch.Tracker.
-	Fetcher  *retrieval.ChainFetcher
-	Archive  *archive.Archive
-	Logger   *slog.Logger
-	Reporter *Reporter
-	Metrics  prometheus.Registerer
+	Fetcher *retrieval.ChainFetcher
+	Archive *archive.Archive
+	// FetchBlock downloads and verifies a block. The archiver does not modify the result.
+	FetchBlock func(context.Context, retrieval.Entry) ([]byte, error)
+	Logger     *slog.Logger
+	Reporter   *Reporter
+	Metrics    prometheus.Registerer
 	// IgnoreLostBelow excludes lower heights from the metrics and errors about lost heights.
 	IgnoreLostBelow uint64
 }

@@ -121,12 +121,11 @@ func (a *Archiver) fetchObject(ctx context.Context, entry retrieval.Entry) (arch
 		return archive.Object{}, err
 	}
 	defer a.fetchingBytes.Release(weight)
-	decoded, err := a.Fetcher.FetchSquare(ctx, entry.Header)
+	block, err := a.FetchBlock(ctx, entry)
 	if err != nil {
 		return archive.Object{}, err
 	}
-	defer decoded.Release()
-	return archive.NewObject(entry.Header, entry.Certificate, decoded.Block()), nil
+	return archive.NewObject(entry.Header, entry.Certificate, block), nil
 }
 
 func (a *Archiver) verifyObject(ctx context.Context, id altda.BlockID) error {

@@ -11,6 +11,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/altda"
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/square"
 )
 
 const (
@@ -25,6 +26,8 @@ type Block struct {
 	Header      header.Header
 	Certificate header.Certificate
 	Data        []byte
+	// Roots is set when Data is verified.
+	Roots *square.RootList
 }
 
 // Object is an encoded block.
@@ -97,10 +100,9 @@ func (a *Archive) ReadHeader(ctx context.Context, id altda.BlockID) (header.Head
 	return block.Header, block.Certificate, err
 }
 
-// ReadBlock returns the block of a verified header after recomputing its commitment.
-func (a *Archive) ReadBlock(ctx context.Context, h header.Header) ([]byte, error) {
-	block, err := a.readBlock(ctx, altda.GetBlockID(h), verifiesData)
-	return block.Data, err
+// ReadBlock returns the block of a verified header after recomputing its commitment. Its Certificate is not verified.
+func (a *Archive) ReadBlock(ctx context.Context, h header.Header) (Block, error) {
+	return a.readBlock(ctx, altda.GetBlockID(h), verifiesData)
 }
 
 // ReadCertifiedBlock makes the checks of both ReadHeader and ReadBlock with one read.
@@ -137,7 +139,7 @@ func (a *Archive) readBlock(ctx context.Context, id altda.BlockID, checks blockC
 		if block.Data, err = readRemainder(block.Data, content, block.Header.Commitment.BlockLength); err != nil {
 			return err
 		}
-		return a.verifyData(ctx, block)
+		return a.verifyData(ctx, &block)
 	})
 	if err != nil {
 		return Block{}, err
@@ -149,7 +151,7 @@ func (a *Archive) readBlock(ctx context.Context, id altda.BlockID, checks blockC
 func decodePreamble(start []byte, id altda.BlockID) (Block, error) {
 	reader := wire.NewReader(start)
 	reader.ExpectVersion(formatVersion)
-	block := Block{header.Read(reader), reader.ReadVariable(header.MaxCertificateSize), reader.ReadRemaining()}
+	block := Block{Header: header.Read(reader), Certificate: reader.ReadVariable(header.MaxCertificateSize), Data: reader.ReadRemaining()}
 	if actual := altda.GetBlockID(block.Header); actual != id {
 		reader.Fail(fmt.Errorf("it holds header %s of height %d", actual.Hash, actual.Height))
 	}
@@ -181,13 +183,14 @@ func (a *Archive) verifyCertificate(ctx context.Context, block Block) error {
 	return block.Certificate.Verify(network, block.Header.Hash())
 }
 
-func (a *Archive) verifyData(ctx context.Context, block Block) error {
+func (a *Archive) verifyData(ctx context.Context, block *Block) error {
 	if err := a.extendingBytes.Acquire(ctx, int64(len(block.Data))); err != nil {
 		return err
 	}
 	defer a.extendingBytes.Release(int64(len(block.Data)))
 	extended, err := block.Header.Commitment.Extend(block.Data)
 	if err == nil {
+		block.Roots = extended.RootList()
 		extended.Release()
 	}
 	return err
