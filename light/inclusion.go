@@ -19,9 +19,16 @@ import (
 var (
 	// ErrRejected is returned by a read of a block that is encoded incorrectly.
 	ErrRejected = errors.New("the block is rejected")
+	// ErrGateway marks a read of an available block whose bytes the gateway has not supplied and proven.
+	ErrGateway = errors.New("the read from the gateway failed")
 	// ErrInvalidCommitment marks an Alt-DA commitment that refers to no data, and that the rollup therefore ignores.
 	ErrInvalidCommitment = altda.ErrInvalid
 )
+
+// gatewayError is ErrGateway with the text of its cause.
+type gatewayError struct{ error }
+
+func (e gatewayError) Unwrap() []error { return []error{ErrGateway, e.error} }
 
 // Range names bytes of a block, as the receipt of a blob does.
 type Range struct {
@@ -42,7 +49,7 @@ type Inclusion struct {
 // ReadRange waits until the block is available, downloads the range from the gateway at gatewayURL, and verifies it against the header
 // that the node has sampled. The gateway is not trusted, but the download is not anonymous: it sees the node's address and the range.
 //
-// The error is nil only if the result has Data. It may be ErrRejected or an error of WaitForHeight, and the result then has the current verdict.
+// The error is nil only if the result has Data. It may be ErrRejected, ErrGateway or an error of WaitForHeight, and the result then has the current verdict.
 func (n *Node) ReadRange(ctx context.Context, gatewayURL string, selected Range) (Inclusion, error) {
 	gateway, err := parseGatewayURL(gatewayURL)
 	if err = cmp.Or(err, selected.validate()); err != nil {
@@ -92,6 +99,12 @@ func (n *Node) verifyCommitment(commitment []byte) error {
 	return err
 }
 
+// CheckGatewayURL returns the error that a read from gatewayURL would have for the URL alone.
+func CheckGatewayURL(gatewayURL string) error {
+	_, err := parseGatewayURL(gatewayURL)
+	return err
+}
+
 func parseGatewayURL(text string) (*url.URL, error) {
 	parsed, err := url.Parse(text)
 	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
@@ -138,9 +151,9 @@ func (n *Node) downloadRange(ctx context.Context, gateway *url.URL, available Ve
 	inclusion := Inclusion{Verdict: available, Offset: selected.Offset}
 	statusCode, body, err := n.dialer.Download(ctx, target, rangeproof.GetMaxEncodedSize(selected.Length))
 	if err != nil {
-		return inclusion, fmt.Errorf("download the range from the gateway: %w", cmp.Or(ctx.Err(), err))
+		return inclusion, gatewayError{fmt.Errorf("download the range from the gateway: %w", cmp.Or(ctx.Err(), err))}
 	} else if statusCode != 200 { // The browser's build does not link net/http.
-		return inclusion, fmt.Errorf("the gateway answered %d: %.300q", statusCode, bytes.TrimSpace(body))
+		return inclusion, gatewayError{fmt.Errorf("the gateway answered %d: %.300q", statusCode, bytes.TrimSpace(body))}
 	}
 	proof, err := rangeproof.Decode(body)
 	if err == nil && (proof.Header.Hash() != available.HeaderHash || proof.Offset != selected.Offset || proof.Length != selected.Length) {
@@ -150,7 +163,7 @@ func (n *Node) downloadRange(ctx context.Context, gateway *url.URL, available Ve
 		inclusion.Data, err = proof.VerifyData()
 	}
 	if err != nil {
-		return inclusion, fmt.Errorf("the gateway's range proof is invalid: %w", err)
+		return inclusion, gatewayError{fmt.Errorf("the gateway's range proof is invalid: %w", err)}
 	}
 	return inclusion, nil
 }

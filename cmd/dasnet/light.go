@@ -13,6 +13,7 @@ import (
 func newLightCommand() *cobra.Command {
 	var flags nodeFlags
 	var isOnDemand, shouldSkipBacklog bool
+	var gatewayURL string
 	var checkedAt time.Time
 	var monthlyBudget tomlfile.Size
 	retention, trustPeriod := light.DefaultRetention, light.DefaultTrustPeriod
@@ -26,7 +27,7 @@ func newLightCommand() *cobra.Command {
 				return err
 			}
 			return lightapi.Run(command.Context(), lightapi.Config{
-				Network: config.Network, DataDirectory: config.DataDirectory, HTTPAddress: config.HTTPAddress,
+				Network: config.Network, DataDirectory: config.DataDirectory, HTTPAddress: config.HTTPAddress, GatewayURL: gatewayURL,
 				Retention: retention, OnDemand: isOnDemand, SkipBacklog: shouldSkipBacklog, Logger: config.Logger,
 				TrustPeriod: trustPeriod, NetworkCheckedAt: checkedAt, MonthlyBudget: int64(monthlyBudget),
 			})
@@ -43,5 +44,6 @@ func newLightCommand() *cobra.Command {
 	command.Flags().Lookup("monthly-budget").DefValue = "no limit"
 	command.Flags().BoolVar(&shouldSkipBacklog, "skip-backlog", false,
 		"start at the newest block, and leave the missed ones unknown")
+	command.Flags().StringVar(&gatewayURL, "gateway", "", "`URL` of a gateway for POST /v1/ranges and /v1/commitments, whose reads are not anonymous")
 	return command
 }

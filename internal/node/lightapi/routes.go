@@ -33,12 +33,14 @@ func newVerdictReply(verdict light.Verdict) verdictReply {
 	return reply
 }
 
-func registerRoutes(mux *http.ServeMux, node *light.Node) {
-	a := api{node}
+func registerRoutes(mux *http.ServeMux, node *light.Node, gatewayURL string) {
+	a, reads := api{node}, readAPI{node, gatewayURL, make(chan struct{}, maxReadCount)}
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /v1/verdicts/{height}", a.serveVerdict)
 	routes.HandleFunc("POST /v1/verdicts/{height}", a.serveVerdict)
 	routes.HandleFunc("GET /v1/verdicts", a.streamVerdicts)
+	routes.HandleFunc("POST /v1/ranges/{height}", reads.serveRange)
+	routes.HandleFunc("POST /v1/commitments/{commitment}", reads.serveCommitment)
 	routes.HandleFunc("GET /v1/status", a.serveStatus)
 	routes.HandleFunc("PUT /v1/mode", requireLocalClient(a.setMode))
 	routes.HandleFunc("DELETE /v1/backlog", requireLocalClient(a.skipBacklog))
@@ -56,12 +58,13 @@ type blockSelector struct {
 	hash   *light.Hash
 }
 
-func parseBlockSelector(request *http.Request) (block blockSelector, err error) {
+// parseBlockSelector also admits the query parameters otherNames.
+func parseBlockSelector(request *http.Request, otherNames ...string) (block blockSelector, err error) {
 	block.height, err = strconv.ParseUint(request.PathValue("height"), 10, 64)
 	if err != nil {
 		return block, fmt.Errorf("height %q is not an unsigned 64-bit integer", request.PathValue("height"))
 	}
-	query, err := service.ParseQuery(request, "header_hash")
+	query, err := service.ParseQuery(request, append(otherNames, "header_hash")...)
 	if err != nil || !query.Has("header_hash") {
 		return block, err
 	}

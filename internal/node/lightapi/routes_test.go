@@ -18,7 +18,7 @@ import (
 func TestRoutesServeVerdictsStatusAndEvents(t *testing.T) {
 	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
 		mux := http.NewServeMux()
-		registerRoutes(mux, c.StartLightNode(light.Config{}))
+		registerRoutes(mux, c.StartLightNode(light.Config{}), "")
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
 		var streaming sync.WaitGroup
@@ -70,7 +70,7 @@ func TestRoutesRequestOldBlocksAndSwitchTheMode(t *testing.T) {
 		blocks := c.CertifyBlocks(1, 4)
 		node := c.StartLightNode(light.Config{})
 		mux := http.NewServeMux()
-		registerRoutes(mux, node)
+		registerRoutes(mux, node, "")
 		setRemoteClient := func(request *http.Request) { request.RemoteAddr = "192.0.2.1:1234" }
 		setReboundHost := func(request *http.Request) { request.Host = "rebound.example" }
 		setCrossOrigin := func(request *http.Request) { request.Header.Set("Sec-Fetch-Site", "cross-site") }
@@ -120,7 +120,7 @@ func TestNetworkChangeRouteClosesTheConnections(t *testing.T) {
 	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
 		var isOffline atomic.Bool
 		mux := http.NewServeMux()
-		registerRoutes(mux, c.StartLightNode(light.Config{Dial: c.NewSwitchedDial(&isOffline)}))
+		registerRoutes(mux, c.StartLightNode(light.Config{Dial: c.NewSwitchedDial(&isOffline)}), "")
 		isOffline.Store(true)
 		request := httptest.NewRequest(http.MethodPost, "http://localhost/v1/network-change", nil)
 		request.RemoteAddr = "127.0.0.1:1234"

@@ -22,6 +22,8 @@ var errNotFollowing = errors.New("the node has no circuits for the next block")
 type Config struct {
 	Network                    *light.Network
 	DataDirectory, HTTPAddress string
+	// GatewayURL supplies the bytes of the read routes. If it is empty, they are off.
+	GatewayURL string
 	// These six are those of light.Config.
 	Retention, TrustPeriod time.Duration
 	NetworkCheckedAt       time.Time
@@ -32,6 +34,9 @@ type Config struct {
 
 // Run runs a light node until ctx ends.
 func Run(ctx context.Context, config Config) error {
+	if err := light.CheckGatewayURL(config.GatewayURL); err != nil && config.GatewayURL != "" {
+		return err
+	}
 	lock, err := service.LockDirectory(config.DataDirectory)
 	if err != nil {
 		return err
@@ -71,7 +76,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer node.Close()
-	registerRoutes(server.Mux, node)
+	registerRoutes(server.Mux, node, config.GatewayURL)
 	registerStatusMetrics(server.Metrics, node)
 	config.Logger.Info("started", "role", "light", "network", config.Network.Name, "http", server.Address())
 	server.SetReadinessCheck(newReadinessCheck(node))
