@@ -5,6 +5,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/parallel"
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/ranking"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/peerset"
@@ -85,11 +86,23 @@ func selectForwarders(peers peerset.Set, latest header.Certificate) []roster.Nod
 }
 
 // Republish broadcasts a recovered block from a server, without a window or repair. The caller keeps ownership of extended.
-func Republish(runtime *service.Runtime, peers peerset.Set, blockHeader header.Header, extended *square.Square) {
-	block, forwarders := encodeBlock(runtime.Network, blockHeader, extended), selectForwarders(peers, nil)
-	shares := block.listShares()
-	for index := range min(len(shares), len(forwarders)) {
-		block.assignRows(runtime, forwarders[index], dispersalproto.RowsRepair, shares[index])
+// The header determines each share's forwarder, which forwards a row once, so several servers may republish one block.
+func Republish(runtime *service.Runtime, blockHeader header.Header, extended *square.Square) {
+	block := encodeBlock(runtime.Network, blockHeader, extended)
+	shares, ranked := block.listShares(), ranking.RankStorageNodes(len(runtime.Network.Storage), blockHeader.Hash(), 0)
+	slices.Reverse(ranked) // The first ones collect the block.
+	shares = shares[:min(len(shares), len(ranked))]
+	isUnreachable := func(node roster.NodeID) bool { return node == runtime.Self || !runtime.Mesh.IsConnected(node) }
+	spares := slices.DeleteFunc(ranked[len(shares):], isUnreachable)
+	for index, rows := range shares {
+		forwarder := ranked[index]
+		if isUnreachable(forwarder) {
+			if len(spares) == 0 {
+				continue
+			}
+			forwarder, spares = spares[0], spares[1:]
+		}
+		block.assignRows(runtime, forwarder, dispersalproto.RowsRepair, rows)
 	}
 }
 

@@ -68,7 +68,7 @@ func (r *Replica) publishBlock(blockHeader header.Header, block []byte) error {
 		return err
 	}
 	if hash := blockHeader.Hash(); r.cache.GetBlock(hash) == nil {
-		broadcast.Republish(r.runtime, r.peers, blockHeader, extended)
+		broadcast.Republish(r.runtime, blockHeader, extended)
 	}
 	return r.acceptBlock(blockHeader, extended, false)
 }

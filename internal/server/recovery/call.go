@@ -56,6 +56,8 @@ type call struct {
 	requestTime  time.Time // of the last request from any storage node
 	progressTime time.Time // of the last status change or new cell
 	gatherTime   time.Time // of the last tick at which cells awaited the first release
+	// deliveryTime is set by the first release. Before it the block is not overdue, so nothing is repeated.
+	deliveryTime time.Time
 	// cancelRebuild is set from the first release on.
 	cancelRebuild context.CancelFunc
 }
@@ -153,6 +155,7 @@ func (p *Pool) admitCall(callerIndex int, record ledger.Record) *call {
 		cells:       newCellPool(record.Header.Commitment.Geometry(), len(p.runtime.Network.Relays)),
 	}
 	p.calls[record.Header.Hash()] = entry
+	p.limitHeldCells(entry)
 	p.newCalls <- entry
 	return entry
 }
@@ -252,15 +255,46 @@ func (p *Pool) advanceCall(entry *call) (scattered []scatterBatch, shouldAnnounc
 		entry.progressTime = time.Now()
 	}
 	if entry.status == CallOpen && time.Since(entry.requestTime) < callLifetime {
-		if entry.cells.isGathering() {
-			entry.gatherTime = time.Now()
-		}
-		return entry.cells.advance(relayCount, int(p.backlogCount.Load())), entry.isLeased(), false
+		return p.advanceCells(entry, relayCount), entry.isLeased(), false
 	}
 	if entry.status == CallOpen || time.Since(entry.progressTime) >= leaseDuration {
 		p.removeCall(entry)
 	}
 	return nil, false, p.calls[hash] != entry
+}
+
+// advanceCells requires p.lock.
+func (p *Pool) advanceCells(entry *call, relayCount int) (scattered []scatterBatch) {
+	now := time.Now()
+	isDelivering := now.Before(entry.deliveryTime)
+	if isDelivering || entry.cells.isGathering() {
+		entry.gatherTime = now
+	}
+	if p.limitHeldCells(entry); !isDelivering {
+		scattered = entry.cells.advance(relayCount, int(p.backlogCount.Load()))
+	}
+	if entry.deliveryTime.IsZero() && len(entry.cells.batches) > 0 {
+		totalLength := collectedRatio * entry.header.Commitment.BlockLength
+		for _, other := range p.calls {
+			if other.status == CallOpen && other.class <= entry.class && other.header.Height > entry.header.Height {
+				totalLength += other.header.Commitment.BlockLength
+			}
+		}
+		entry.deliveryTime = now.Add(getDispersalDuration(totalLength).Truncate(tickInterval))
+	}
+	return scattered
+}
+
+// limitHeldCells gives entry its part of the exits' memory, so that a surplus of light nodes leaves room for scattered cells. It requires p.lock.
+func (p *Pool) limitHeldCells(entry *call) {
+	totalSize := 0
+	for _, other := range p.calls {
+		if other.cells != nil && other.class == entry.class {
+			totalSize += getProvenSquareSize(other.header.Commitment.Geometry())
+		}
+	}
+	width := float64(entry.header.Commitment.Geometry().Width())
+	entry.cells.hold.maxKeptCount = int(heldFraction * float64(p.pooledBytes.GetLimit()) / float64(totalSize) * width * width)
 }
 
 // isSettled consults the ledger too, because the cache may drop one of many rebuilt blocks within a tick.

@@ -2,7 +2,7 @@ package recovery
 
 import (
 	"bytes"
-	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -48,29 +48,45 @@ const (
 // cellBuffer deduplicates verified cells and holds them until they are taken.
 type cellBuffer struct {
 	received cellSet
-	pending  map[int][]byte // encoded cells by row-major index
+	pending  []pendingCell
+	// arrivalCount is the number of distinct cells since the last takeSorted, whether or not they are pending.
+	arrivalCount int
+	// keptCount is the number of cells that are pending or were taken. From maxKeptCount on, a new cell can only replace a pending one.
+	keptCount, maxKeptCount int
+}
+
+type pendingCell struct {
+	index   int // row-major
+	encoded []byte
 }
 
 func newCellBuffer(geometry square.Geometry) cellBuffer {
-	return cellBuffer{received: newCellSet(geometry), pending: make(map[int][]byte)}
+	return cellBuffer{received: newCellSet(geometry), maxKeptCount: math.MaxInt}
 }
 
-// addCell copies the encoding of a verified cell and reports whether the cell was new.
+// addCell copies the encoding of a verified cell and reports whether the cell was new. A full buffer holds a
+// uniform sample of its arrivals: if it kept the earliest, their entries could name the uploaders.
 func (b *cellBuffer) addCell(cell square.ProvenCell, encoded []byte) bool {
-	isNew := b.received.addCell(cell)
-	if isNew {
-		b.pending[b.received.getIndex(cell)] = bytes.Clone(encoded)
+	if !b.received.addCell(cell) {
+		return false
 	}
-	return isNew
+	if b.arrivalCount++; b.keptCount < b.maxKeptCount {
+		b.keptCount++
+		b.pending = append(b.pending, pendingCell{b.received.getIndex(cell), bytes.Clone(encoded)})
+	} else if position := rand.IntN(b.arrivalCount); position < len(b.pending) {
+		b.pending[position] = pendingCell{b.received.getIndex(cell), bytes.Clone(encoded)}
+	}
+	return true
 }
 
 // takeSorted returns the pending cells in row-major order, which is independent of their arrival.
 func (b *cellBuffer) takeSorted() [][]byte {
-	cells := make([][]byte, 0, len(b.pending))
-	for _, index := range slices.Sorted(maps.Keys(b.pending)) {
-		cells = append(cells, b.pending[index])
+	slices.SortFunc(b.pending, func(left, right pendingCell) int { return left.index - right.index })
+	cells := make([][]byte, len(b.pending))
+	for position, cell := range b.pending {
+		cells[position] = cell.encoded
 	}
-	b.pending = make(map[int][]byte)
+	b.pending, b.arrivalCount = nil, 0
 	return cells
 }
 
@@ -103,7 +119,7 @@ type exitHold struct {
 
 // isGathering reports whether the exit has cells, and its first release waits for more.
 func (h *exitHold) isGathering() bool {
-	tickCount, cellCount := len(h.gatheredCounts), len(h.pending)
+	tickCount, cellCount := len(h.gatheredCounts), h.arrivalCount
 	if cellCount == 0 || h.hasGathered || tickCount >= int(gatherTimeout/tickInterval) {
 		return false
 	}
@@ -118,7 +134,7 @@ func (h *exitHold) isGathering() bool {
 // takeDue runs once per tickInterval, and returns the cells that may leave the exit now.
 func (h *exitHold) takeDue(backlogCount int) [][]byte {
 	if h.isGathering() {
-		h.gatheredCounts = append(h.gatheredCounts, len(h.pending)-backlogCount)
+		h.gatheredCounts = append(h.gatheredCounts, h.arrivalCount-backlogCount)
 		return nil
 	}
 	if h.holdTickCount--; h.holdTickCount > 0 || len(h.pending) < h.minReleaseCount {
@@ -163,7 +179,7 @@ func newCellPool(geometry square.Geometry, relayCount int) *cellPool {
 
 // countBytes bounds the size of all pending and released cells.
 func (p *cellPool) countBytes() int {
-	return (p.hold.received.count + p.mixer.received.count) * p.cellSize
+	return (p.hold.keptCount + p.mixer.keptCount) * p.cellSize
 }
 
 // addCell copies the encoding of a verified cell and reports whether the cell was new.
@@ -207,9 +223,9 @@ func (p *cellPool) advance(relayCount, backlogCount int) (scattered []scatterBat
 // storage nodes from rebuilding the block from the few earliest exits, and from seeing which cells share an exit.
 // Faulty relays may drop those cells, so they stay pending, and the exit releases them itself if the call stays open.
 func (p *cellPool) advanceSingleBlock(backlogCount int) (scattered []scatterBatch) {
-	pending := p.hold.pending
+	held := p.hold.cellBuffer
 	if due := p.hold.takeDue(backlogCount); p.shouldScatterOnce && len(due) > 0 {
-		p.shouldScatterOnce, p.hold.pending, p.hold.holdTickCount = false, pending, rescatterTickCount
+		p.shouldScatterOnce, p.hold.cellBuffer, p.hold.holdTickCount = false, held, rescatterTickCount
 		scattered = []scatterBatch{{cells: due}}
 	} else {
 		p.batches = append(p.batches, joinCells(due)...)

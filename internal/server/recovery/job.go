@@ -32,6 +32,7 @@ type job struct {
 	header    header.Header
 	hash      header.Hash
 	startTime time.Time
+	slotCount int
 
 	class        headerClass
 	state        State
@@ -41,6 +42,7 @@ type job struct {
 
 	// Valid in StateStandby and StateCollecting.
 	roundStartTime time.Time
+	queueDelay     time.Duration   // Recoverer.getQueueDelay at the start of the round
 	rankedNodes    []roster.NodeID // reachable at the start of the round
 	failedNodes    []roster.NodeID // collectors that reported too few cells
 	cancelAttempt  context.CancelFunc
@@ -53,13 +55,16 @@ type job struct {
 
 func (j *job) isInRound() bool { return j.state == StateStandby || j.state == StateCollecting }
 
-func (j *job) countSlots() int {
-	return min((j.header.Commitment.BlockLength+slotBlockLength-1)/slotBlockLength, slotCounts[j.class])
+// getRoundAge returns the time since the start of the round. After the first takeover it excludes
+// queueDelay, in which a collector that has the block is silent.
+func (j *job) getRoundAge(now time.Time) time.Duration {
+	age := now.Sub(j.roundStartTime)
+	return max(min(age, takeoverInterval), age-j.queueDelay)
 }
 
 // listCollectors returns the nodes that have taken part in the round by now.
 func (j *job) listCollectors(now time.Time) []roster.NodeID {
-	collectorCount := initialCollectorCount << (min(now.Sub(j.roundStartTime), roundDuration) / takeoverInterval)
+	collectorCount := initialCollectorCount << (min(j.getRoundAge(now), roundDuration) / takeoverInterval)
 	return j.rankedNodes[:min(collectorCount, len(j.rankedNodes))]
 }
 

@@ -209,9 +209,12 @@ func (p *Pool) poolCell(entry *call, encodedProvenCell []byte, source cellSource
 		p.runtime.CountDrop("recovery_pool_full")
 		return ErrPoolFull
 	}
-	if entry.cells != nil && entry.cells.addCell(cell, encodedProvenCell, source) {
+	if entry.cells == nil {
+		return nil
+	}
+	if previousSize := entry.cells.countBytes(); entry.cells.addCell(cell, encodedProvenCell, source) {
 		entry.progressTime = time.Now()
-		p.pooledBytes.AddUsedSize(len(encodedProvenCell))
+		p.pooledBytes.AddUsedSize(entry.cells.countBytes() - previousSize)
 		if source != sourceScatter {
 			p.acceptedCells.Inc()
 		}

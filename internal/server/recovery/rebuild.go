@@ -21,11 +21,13 @@ import (
 const (
 	// rebuilderCount relays rebuild a block, so that one does despite a colluding relay.
 	rebuilderCount = 2
-	// They start rebuildDelay after their first release, which leaves over half of releaseInterval for the work.
+	// They start rebuildDelay after the call's deliveryTime, which leaves over half of releaseInterval for the work.
 	rebuildDelay = 1500 * time.Millisecond
-	// directPushDelay is the time that storage nodes get to forward the block that a relay has rebuilt.
+	// directPushDelay and twice the duration of a dispersal is the time that storage nodes get to forward the block that a relay has rebuilt.
 	directPushDelay = 500 * time.Millisecond
-	statusTimeout   = 500 * time.Millisecond
+	// maxDirectPushSize bounds the bytes that the relay then sends itself, which delay its samples.
+	maxDirectPushSize = 256 << 20
+	statusTimeout     = 500 * time.Millisecond
 )
 
 // statusCursor asks for no cells, but for the cursor after the last batch.
@@ -81,11 +83,11 @@ func (p *Pool) inspectRanking(ctx context.Context, entry *call) (isRebuilder, ha
 	return count < rebuilderCount, hasHolder
 }
 
-// startRebuild starts rebuildBlock once, after the first release of entry.
+// startRebuild starts rebuildBlock once, at the deliveryTime of entry.
 func (p *Pool) startRebuild(ctx context.Context, entry *call, rebuilds *sync.WaitGroup) {
 	p.lock.Lock()
 	defer p.lock.Unlock()
-	if entry.cancelRebuild == nil && entry.cells != nil && len(entry.cells.batches) > 0 {
+	if entry.cancelRebuild == nil && entry.cells != nil && len(entry.cells.batches) > 0 && !time.Now().Before(entry.deliveryTime) {
 		callContext, cancel := context.WithCancel(ctx)
 		entry.cancelRebuild = cancel
 		rebuilds.Go(func() { p.rebuildBlock(ctx, callContext, entry) })
@@ -142,11 +144,14 @@ func (p *Pool) serveRebuiltList(writer http.ResponseWriter, _ *http.Request) {
 	service.WriteJSON(writer, http.StatusOK, statuses)
 }
 
-// distributeBlock disperses a rebuilt block, and then pushes it to each relay whose call is still open.
+// distributeBlock disperses a rebuilt block, and then pushes it to the relays whose call is still open.
+// The first of the ranking go first, because the others ask them for the block.
 func (p *Pool) distributeBlock(ctx context.Context, entry *call, extended *square.Square) {
+	blockLength := entry.header.Commitment.BlockLength
 	p.replica.PublishBlock(entry.header, extended)
-	timing.Sleep(ctx, directPushDelay)
-	relays, isOpen := p.listConnectedRelays(), make([]bool, len(p.runtime.Network.Relays))
+	timing.Sleep(ctx, directPushDelay+2*getDispersalDuration(blockLength))
+	relays := ranking.RankRelays(len(p.runtime.Network.Relays), entry.block.HeaderHash)
+	isOpen := make([]bool, len(relays))
 	var requests sync.WaitGroup
 	for _, relay := range relays {
 		requests.Go(func() {
@@ -155,5 +160,6 @@ func (p *Pool) distributeBlock(ctx context.Context, entry *call, extended *squar
 		})
 	}
 	requests.Wait()
-	p.replica.PushBlock(entry.header, extended, slices.DeleteFunc(relays, func(relay roster.NodeID) bool { return !isOpen[relay.Index] }))
+	relays = slices.DeleteFunc(relays, func(relay roster.NodeID) bool { return !isOpen[relay.Index] })
+	p.replica.PushBlock(entry.header, extended, relays[:min(len(relays), maxDirectPushSize/blockLength)])
 }

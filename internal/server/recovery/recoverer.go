@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/dispersal"
@@ -97,7 +98,7 @@ func (r *Recoverer) StartRecovery(record ledger.Record) {
 		}
 	}
 	r.jobs[hash] = &job{
-		header: record.Header, hash: hash, class: class,
+		header: record.Header, hash: hash, class: class, slotCount: countSlots(r.runtime.Network, record.Header.Commitment.Geometry()),
 		state: StateQueued, startTime: now, dueTime: now.Add(startDelay),
 	}
 	if len(r.jobs) > r.getJobLimit() {
@@ -145,12 +146,17 @@ func (r *Recoverer) runAttempt(ctx context.Context, entry *job, attempt *collect
 	cellCount := attempt.countCells()
 	r.lock.Lock()
 	entry.cellCount = cellCount
+	queueDelay := r.getQueueDelay(entry)
 	r.lock.Unlock()
 	logger := r.runtime.Logger.With("height", entry.header.Height, "header_hash", entry.hash, "cell_count", cellCount)
 	var fraud *square.FraudError
 	switch {
 	case err == nil:
 		defer extended.Release()
+		// Servers decode only a few blocks at once, so every forwarder must receive a wave in the same order.
+		if !timing.Sleep(ctx, queueDelay) {
+			return
+		}
 		logger.Info("rebuilt block from light nodes", "duration", time.Since(entry.startTime))
 		r.rebuiltCount.Inc()
 		r.FinishRecovery(entry.hash, StateRebuilt)

@@ -20,10 +20,6 @@ const (
 	maxScheduleInterval = time.Second
 	maxFetchCount       = 2
 
-	// A block occupies one slot of its class for each slotBlockLength bytes.
-	// maxSlotCount of them are as much block data as a server decodes at once.
-	slotBlockLength = 1 << 20
-	maxSlotCount    = 64
 	// Rounds that start within waveJoinDuration of each other reach light nodes in one call.
 	waveJoinDuration = time.Second
 )
@@ -74,7 +70,7 @@ func computeScheduleDelay(jobs map[header.Hash]*job, now time.Time) time.Duratio
 			}
 		}
 		if entry.state == StateStandby {
-			delay = min(delay, takeoverInterval-now.Sub(entry.roundStartTime)%takeoverInterval)
+			delay = min(delay, takeoverInterval-entry.getRoundAge(now)%takeoverInterval)
 		}
 	}
 	return max(delay, minScheduleInterval)
@@ -104,7 +100,7 @@ func selectJobs(jobs map[header.Hash]*job, now time.Time) (selected, waiting []*
 	for _, entry := range due {
 		if !entry.isInRound() && isWaveRunning[entry.class] {
 			waiting = append(waiting, entry)
-		} else if freeSlots[entry.class] -= entry.countSlots(); freeSlots[entry.class] >= 0 {
+		} else if freeSlots[entry.class] -= entry.slotCount; freeSlots[entry.class] >= 0 {
 			selected = append(selected, entry)
 		} else {
 			waiting = append(waiting, entry)
@@ -119,7 +115,7 @@ func findRunningWaves(due []*job, now time.Time) (isRunning [recoveredClassCount
 	var usedCounts [recoveredClassCount]int
 	for _, entry := range due {
 		if entry.isInRound() && now.Sub(entry.roundStartTime) > waveJoinDuration {
-			usedCounts[entry.class] += entry.countSlots()
+			usedCounts[entry.class] += entry.slotCount
 			isRunning[entry.class] = 2*usedCounts[entry.class] > slotCounts[entry.class]
 		}
 	}
@@ -141,7 +137,7 @@ func (r *Recoverer) advanceJobs(ctx context.Context, attempts *sync.WaitGroup) {
 		}
 		switch {
 		case entry.state != StateStandby:
-		case now.Sub(entry.roundStartTime) >= roundDuration:
+		case entry.getRoundAge(now) >= roundDuration:
 			entry.scheduleRetry(StateQueued)
 		case slices.Contains(entry.listCollectors(now), r.runtime.Self):
 			r.startAttempt(ctx, entry, attempts)
@@ -160,7 +156,18 @@ func (r *Recoverer) startRound(entry *job, now time.Time) {
 	entry.rankedNodes = slices.DeleteFunc(nodes, func(node roster.NodeID) bool {
 		return node != r.runtime.Self && !r.runtime.Mesh.IsConnected(node)
 	})
-	entry.state, entry.roundStartTime, entry.failedNodes = StateStandby, now, nil
+	entry.state, entry.roundStartTime, entry.failedNodes, entry.queueDelay = StateStandby, now, nil, r.getQueueDelay(entry)
+}
+
+// getQueueDelay returns the time that the dispersal of the more important blocks in a round takes.
+func (r *Recoverer) getQueueDelay(entry *job) time.Duration {
+	totalLength := 0
+	for _, other := range r.jobs {
+		if other.isInRound() && compareImportance(other, entry) < 0 {
+			totalLength += other.header.Commitment.BlockLength
+		}
+	}
+	return getDispersalDuration(totalLength)
 }
 
 func (r *Recoverer) startAttempt(ctx context.Context, entry *job, attempts *sync.WaitGroup) {

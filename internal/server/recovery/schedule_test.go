@@ -13,7 +13,7 @@ import (
 func TestHeaderFloodDoesNotStarveCertifiedBlocks(t *testing.T) {
 	jobs := make(map[header.Hash]*job)
 	for height := uint64(1); height <= 500; height++ {
-		entry := &job{header: header.Header{Height: height, Commitment: square.Commitment{BlockLength: 8 << 20}}}
+		entry := &job{header: header.Header{Height: height, Commitment: square.Commitment{BlockLength: 8 << 20}}, slotCount: 8}
 		if height > 10 {
 			entry.class = classOffered
 		} else if height > 8 {
@@ -46,7 +46,7 @@ func TestQueuedJobsStartTogetherOnceHalfOfTheSlotsAreFree(t *testing.T) {
 	for runningCount, expectedCount := range map[int]int{63: 63, 33: 33, 32: 64, 0: 64} {
 		jobs := make(map[header.Hash]*job)
 		for index := range 200 {
-			entry := &job{header: header.Header{Height: uint64(1000 - index), Commitment: square.Commitment{BlockLength: 1}}}
+			entry := &job{header: header.Header{Height: uint64(1000 - index), Commitment: square.Commitment{BlockLength: 1}}, slotCount: 1}
 			if index < runningCount {
 				entry.state, entry.roundStartTime = StateStandby, now.Add(-5*time.Second)
 			}

@@ -1,0 +1,73 @@
+package recovery
+
+import (
+	"testing"
+	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+func TestWaveGrowsWithTheRoster(t *testing.T) {
+	network, _ := rostertest.NewNetwork(t, 6, 6)
+	for _, test := range []struct{ storageCount, relayCount, blockLength, expectedCount int }{
+		{200, 128, 32 << 20, 16},
+		{200, 64, 8 << 20, 16},
+		{200, 64, 256 << 10, 64},
+		{200, 6, 32 << 20, 2},
+		{6, 128, 32 << 20, 2},
+		{6, 6, 8 << 20, 8},
+	} {
+		network.Storage, network.Relays = make([]roster.Member, test.storageCount), make([]roster.Member, test.relayCount)
+		geometry, err := square.NewGeometry(test.blockLength)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if count := maxSlotCount / countSlots(network, geometry); count != test.expectedCount {
+			t.Errorf("%+v: a wave has %d blocks", test, count)
+		}
+	}
+}
+
+func TestQueuedBlockKeepsItsFirstTakeoverAndPostponesTheSecond(t *testing.T) {
+	r := &Recoverer{jobs: map[header.Hash]*job{}}
+	start, entry := time.Now(), new(job)
+	for height := uint64(15); height > 0; height-- {
+		entry = &job{
+			header: header.Header{Height: height, Commitment: square.Commitment{BlockLength: 32 << 20}},
+			state:  StateStandby, roundStartTime: start, rankedNodes: make([]roster.NodeID, 200),
+		}
+		r.jobs[entry.header.Hash()] = entry
+	}
+	if entry.queueDelay = r.getQueueDelay(entry); entry.queueDelay != 8*time.Second {
+		t.Errorf("the last of 15 blocks waits for %v, expected 8s", entry.queueDelay)
+	}
+	for seconds, expectedCount := range map[time.Duration]int{6: 2, 7: 4, 21: 4, 22: 8} {
+		if count := len(entry.listCollectors(start.Add(seconds * time.Second))); count != expectedCount {
+			t.Errorf("%d collectors after %d s, expected %d", count, seconds, expectedCount)
+		}
+	}
+}
+
+// The bounds are 8 standard deviations from the mean of 256.
+func TestFullExitKeepsEarlyAndLateCellsAlike(t *testing.T) {
+	const keptCount, arrivalCount = 1024, 4096
+	geometry := square.Geometry{BlockLength: 1, K: 32, CellSize: 64}
+	buffer := newCellBuffer(geometry)
+	buffer.maxKeptCount = keptCount
+	for index := range arrivalCount {
+		buffer.addCell(square.ProvenCell{Row: index / geometry.Width(), Column: index % geometry.Width()}, []byte{byte(4 * index / arrivalCount)})
+	}
+	var countsByQuarter [4]int
+	cells := buffer.takeSorted()
+	for _, cell := range cells {
+		countsByQuarter[cell[0]]++
+	}
+	for _, count := range countsByQuarter {
+		if len(cells) != keptCount || count < 160 || count > 352 {
+			t.Fatalf("kept %v cells from the quarters of the arrivals, expected about %d each", countsByQuarter, keptCount/4)
+		}
+	}
+}
