@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	maxAnonymousLinks          = 256
-	maxAnonymousLinksPerSource = 64
+	maxAnonymousLinks          = 1024
+	maxAnonymousLinksPerSource = 256
 )
 
 // anonymousLimits are the quotas of one class of anonymous links.

@@ -7,12 +7,19 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
-// dialFailureLifetime is how long a Reader repeats a failed dial's error
-// instead of dialing again.
-const dialFailureLifetime = 100 * time.Millisecond
+const (
+	// dialFailureLifetime is how long a Reader repeats a failed dial's error
+	// instead of dialing again.
+	dialFailureLifetime = 100 * time.Millisecond
+	// A Reader opens linkBurstCount links to one process of a server, and then one per linkInterval.
+	// Readers beyond the server's quota would otherwise evict each other with every request.
+	linkBurstCount, linkInterval = 4, 10 * time.Second
+)
 
 // Reader is an anonymous Requester for public requests. It authenticates the
 // servers, dials each on first use and reuses the links. It is safe for
@@ -35,6 +42,9 @@ type dialAttempt struct {
 	link       *link
 	err        error
 	finishedAt time.Time
+	// links counts the links to the process with incarnation. Each attempt takes both from the previous one.
+	links       *rate.Limiter
+	incarnation uint64
 }
 
 func (a *dialAttempt) isExpired() bool {
@@ -109,10 +119,17 @@ func (r *Reader) getDialAttempt(to roster.NodeID) (*dialAttempt, error) {
 	if r.ctx.Err() != nil {
 		return nil, fmt.Errorf("%w: reader is closed", ErrNotConnected)
 	}
-	if attempt := r.attempts[to]; attempt != nil && !attempt.isExpired() {
-		return attempt, nil
+	previous := r.attempts[to]
+	if previous != nil && !previous.isExpired() {
+		return previous, nil
 	}
 	attempt := &dialAttempt{done: make(chan struct{})}
+	if previous != nil && previous.links != nil {
+		if previous.links.Tokens() < 1 {
+			return nil, fmt.Errorf("%w: %v has closed %d links in a short time, probably because it has too many readers", ErrNotConnected, to, linkBurstCount)
+		}
+		attempt.links, attempt.incarnation = previous.links, previous.incarnation
+	}
 	r.attempts[to] = attempt
 	r.endpoint.goroutines.Go(func() { r.runDialAttempt(attempt, to) })
 	return attempt, nil
@@ -130,6 +147,10 @@ func (r *Reader) runDialAttempt(attempt *dialAttempt, to roster.NodeID) {
 		close(attempt.done)
 		return
 	}
+	if attempt.links == nil || attempt.incarnation != s.peerIncarnation {
+		attempt.links, attempt.incarnation = rate.NewLimiter(rate.Every(linkInterval), linkBurstCount), s.peerIncarnation
+	}
+	attempt.links.Allow()
 	attempt.link = newLink(r.ctx, s, &r.endpoint, nil)
 	close(attempt.done)
 	_ = attempt.link.run()

@@ -142,12 +142,12 @@ func TestReaderReconnectsAfterItsIdleLinkIsEvicted(t *testing.T) {
 		server, reader := c.startNode(0), c.newReader()
 		requireEcho(t, reader, server)
 		time.Sleep(time.Millisecond)
-		for range 64 {
+		for range 256 {
 			c.dialRawSession(server)
 		}
 		requireEcho(t, reader, server)
 		requireEqual(t, "evictions", server.getDropCount("anonymous_link_quota"), 2)
-		requireEqual(t, "anonymous links", server.GetStatistics().AnonymousLinkCount, 64)
+		requireEqual(t, "anonymous links", server.GetStatistics().AnonymousLinkCount, 256)
 		reader.Close()
 		_, err := reader.Request(t.Context(), server.Self(), kindEcho, nil, 0)
 		requireError(t, err, transport.ErrNotConnected)

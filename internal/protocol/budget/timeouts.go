@@ -6,6 +6,13 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
+// The bytes per second of block data that a server sends to all anonymous readers. The maximum is half of a link of
+// 1 Gbit/s, and the server's traffic to members takes precedence down to the minimum. See journal/readers.md.
+const (
+	MinReaderRate, MaxReaderRate = 8 * mebibyte, 64 * mebibyte
+	ReaderBurstSize              = 8 * mebibyte
+)
+
 // scaleByMiB returns durationPerMiB for each MiB of size.
 func scaleByMiB(durationPerMiB time.Duration, size int) time.Duration {
 	return durationPerMiB * time.Duration(size) / mebibyte
