@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// The limits hold the buffers of two squares and a decoder at 8 MiB, or of one decoder at 32 MiB.
-	maxFreeBytes = 120 << 20
+	// MaxFreeBytes holds the buffers of three squares at 8 MiB, or of one square at 32 MiB.
+	MaxFreeBytes = 144 << 20
 	maxFreeCount = 15
 )
 
@@ -77,7 +77,7 @@ func (l *freeList) put(buffer []byte) {
 	defer l.mutex.Unlock()
 	l.buffers = append(l.buffers, buffer)
 	l.byteCount += len(buffer)
-	for len(l.buffers) > maxFreeCount || l.byteCount > maxFreeBytes {
+	for len(l.buffers) > maxFreeCount || l.byteCount > MaxFreeBytes {
 		l.remove(0)
 	}
 }

@@ -9,6 +9,8 @@ type Process struct {
 	// usedSizes is the sum over all Accounts.
 	usedSizes [shareCount]atomic.Int64
 	active    atomic.Pointer[Accounts]
+	// cacheCeiling is the argument of SetCacheCeiling, or nil.
+	cacheCeiling atomic.Pointer[int64]
 }
 
 // Accounts holds one epoch's Account of each Share.
@@ -46,6 +48,9 @@ func (p *Process) OpenAccounts(epoch uint32, sizes Sizes) *Accounts {
 // together get half of each budget, so that their members cannot exhaust the active epoch's.
 func (p *Process) SetActive(active *Accounts) { p.active.Store(active) }
 
+// SetCacheCeiling lowers RecentBlocks to size while other memory is in use, but not below half of its budget.
+func (p *Process) SetCacheCeiling(size int64) { p.cacheCeiling.Store(&size) }
+
 // GetUsedSize returns what all epochs use of share.
 func (p *Process) GetUsedSize(share Share) int { return int(p.usedSizes[share].Load()) }
 
@@ -67,6 +72,9 @@ func (a *Account) GetSize() int { return a.size }
 func (a *Account) GetLimit() int {
 	process := a.owner.process
 	size, othersSize := a.size, process.GetUsedSize(a.share)-a.GetUsedSize()
+	if ceiling := process.cacheCeiling.Load(); a.share == RecentBlocks && ceiling != nil {
+		size = int(min(max(*ceiling, int64(size/2)), int64(size)))
+	}
 	active := process.active.Load()
 	if active == nil || a.owner.epoch >= active.epoch {
 		return max(0, size-othersSize)

@@ -21,6 +21,8 @@ const (
 	HistoricalBlocks
 	// SampledSquares are kept for circuits that arrive after their block.
 	SampledSquares
+	// ParityRows are kept for such circuits if a block has no square.
+	ParityRows
 	// ExitSquares wait for a round of a relay's exit, and as many are in a round.
 	ExitSquares
 	// ShardWrites wait for the disk.
@@ -78,6 +80,24 @@ const (
 	ExtendingSize = 2 * largestBlock
 )
 
+var shareNames = [shareCount]string{
+	Decoders: "decoders", SavedRows: "saved_rows", RecentBlocks: "recent_blocks", HistoricalBlocks: "historical_blocks",
+	SampledSquares: "sampled_squares", ParityRows: "parity_rows", ExitSquares: "exit_squares", ShardWrites: "shard_writes", Rebuilds: "rebuilds",
+	PendingBlocks: "pending_blocks", ExtendingBlocks: "extending_blocks", SendQueues: "send_queues", ReceiveWindows: "receive_windows",
+	MemberReplies: "member_replies", AnonymousReplies: "anonymous_replies", RecoveryCells: "recovery_cells", Uploads: "uploads",
+	HeldReplies: "held_replies", PendingReplies: "pending_replies", Bundles: "bundles", Outboxes: "outboxes",
+}
+
+func (s Share) String() string { return shareNames[s] }
+
+// ListSharedShares returns the shares whose use an Account counts.
+func ListSharedShares() []Share {
+	return []Share{
+		Decoders, SavedRows, RecentBlocks, HistoricalBlocks, SampledSquares, ParityRows, ShardWrites,
+		SendQueues, RecoveryCells, Uploads, HeldReplies, Outboxes,
+	}
+}
+
 // Sizes holds the size of each Share, which is 0 if the role does not use it.
 type Sizes [shareCount]int
 
@@ -94,16 +114,30 @@ func Derive(network *roster.Network, role roster.Role) Sizes {
 	sizes[Decoders] = DispersalWindow
 	// A server receives up to 8/3 of the burst.
 	sizes[SavedRows] = clamp(load.BurstSize/3*10, 2*largestBlock, 5*largestBlock)
-	// Padding can double a block.
-	sizes[RecentBlocks] = 2 * clamp(load.BurstSize/3*5+load.getSustainedSize(BlockLifetime), 2*largestBlock, 10*largestBlock)
+	sizes[RecentBlocks] = getCacheSize(load, role)
 	sizes[HistoricalBlocks] = largestBlock
 	// Half of it holds the blocks of one epoch's repair and a new one.
 	sizes[ShardWrites] = 8 * largestBlock
 	if role == roster.RoleRelay {
 		sizes[HistoricalBlocks], sizes[ShardWrites] = 4*largestBlock, 4*largestBlock
 		sizes[SampledSquares], sizes[ExitSquares], sizes[Rebuilds] = 48*mebibyte, 56*mebibyte, largestBlock
+		sizes[ParityRows] = 3 * largestBlock
 		sizes[RecoveryCells], sizes[Uploads] = 192*mebibyte, 256*mebibyte
 		sizes[HeldReplies], sizes[PendingReplies], sizes[Bundles], sizes[Outboxes] = HeldReplySize, 64*mebibyte, 192*mebibyte, OutboxSize
 	}
 	return sizes
+}
+
+// getCacheSize holds the blocks of BlockLifetime, as far as the role's other budgets leave room within ResidentLimit.
+// A storage node has room for P1's 30 s at 32 MiB/s, during which one honest signer then suffices.
+func getCacheSize(load Load, role roster.Role) int {
+	const minPaddedSize = 16 << 10
+	highest := 32 * largestBlock
+	if role == roster.RoleRelay {
+		highest = 20 * largestBlock
+	}
+	// A server admits a third more than the burst, and padding can double a block. The other third is a margin.
+	length := float64(load.BurstSize)*5/3 + load.BytesPerSecond*BlockLifetime.Seconds()
+	size := 2*length + minPaddedSize*load.BlocksPerSecond*BlockLifetime.Seconds()
+	return clamp(int(min(size, float64(highest)))/largestBlock*largestBlock, 2*DispersalWindow, highest)
 }

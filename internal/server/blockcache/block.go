@@ -20,14 +20,13 @@ type Block struct {
 	// IsHistorical means that the block was fetched for an old height.
 	IsHistorical bool
 
-	isCertified  bool // The cache has seen its certificate, and guards this field.
-	creationTime time.Time
-	expiry       time.Time // guarded by the cache's mutex
+	expiry time.Time // guarded by the cache's mutex
 
 	mutex                sync.Mutex
 	data                 []byte         // the block; nil before the first square is released, and after recycleData
 	extended             *square.Square // nil if userCount is 0
 	userCount            int
+	isRemoved            bool   // recycleData was called.
 	parity               []byte // the left halves of rows K and above, from the first sample of one without a square
 	samplingExpiry       time.Time
 	requestedSampleCount int // Since samplingExpiry last passed.
@@ -69,7 +68,7 @@ func (b *Block) recycleData() {
 	defer b.mutex.Unlock()
 	bufferpool.Recycle(b.data)
 	bufferpool.Recycle(b.parity)
-	b.data, b.parity = nil, nil
+	b.data, b.parity, b.isRemoved = nil, nil, true
 }
 
 // AppendSystematicRows appends the left halves of rowCount rows below K.
@@ -110,7 +109,7 @@ func (b *Block) releaseSquare() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.userCount--; b.userCount == 0 {
-		if b.data == nil {
+		if b.data == nil && !b.isRemoved {
 			b.data = b.extended.ExtractBlock()
 		}
 		b.extended.Release()

@@ -64,10 +64,10 @@ func ReserveRemainingBuffers(ctx context.Context, runtime *service.Runtime, hasR
 func (c *Cache) ReserveNextBuffers(now time.Time) {
 	var size, count int
 	c.mutex.RLock()
-	if len(c.blocks) > 0 && c.idle == nil && c.blocks[0].expiry.Sub(now) > reserveHorizon {
-		newest := c.blocks[len(c.blocks)-1]
-		if now.Sub(newest.creationTime) > idleSquareLifetime {
-			size, count = newest.getSize(), decoderBufferCount
+	oldest, hasRoom := c.recent.getOldest(), c.recent.getSize()+c.newestSize <= c.recent.account.GetLimit()
+	if oldest != nil && hasRoom && c.idle == nil && oldest.expiry.Sub(now) > reserveHorizon {
+		if now.Sub(c.newestTime) > idleSquareLifetime {
+			size, count = c.newestSize, decoderBufferCount
 		}
 		if c.pinned != nil { // Its square provides all but the buffer of the block.
 			count = min(count, 1)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/bufferpool"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/service"
@@ -22,7 +23,7 @@ func TestStorageNodeReusesItsBlockBuffersAtTheReferenceLoad(t *testing.T) {
 
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		cache := newCache(roster.RoleStorage, nil, Lifetime)
+		cache := New(newTestRuntime(roster.RoleStorage), nil)
 		for height := range uint64(40) {
 			cache.ReclaimBuffers(height)
 			var buffers [decoderBufferCount][]byte
@@ -44,7 +45,7 @@ func TestStorageNodeReusesItsBlockBuffersAtTheReferenceLoad(t *testing.T) {
 		if len(cache.blocks) < 14 {
 			t.Errorf("%d blocks are cached, expected the 14 that are younger than 60 s", len(cache.blocks))
 		}
-		const expectedCount = uint64(Lifetime/(4*time.Second)) + decoderBufferCount - reservedBufferCount
+		const expectedCount = uint64(budget.BlockLifetime/(4*time.Second)) + decoderBufferCount - reservedBufferCount
 		if count := (after.TotalAlloc - before.TotalAlloc) / expectedBlockSize; count > expectedCount {
 			t.Errorf("40 blocks allocated %d buffers beyond the reserved ones, expected at most %d", count, expectedCount)
 		}

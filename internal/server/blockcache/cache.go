@@ -2,7 +2,6 @@
 package blockcache
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -15,16 +14,6 @@ import (
 )
 
 const (
-	// Lifetime is how long a block is cached, unless the retention is shorter.
-	Lifetime       = budget.BlockLifetime
-	maxCachedCount = 1024
-	// maxRecentBytes holds the 304 MiB that the default rate limits admit in Lifetime, which padding can double.
-	maxRecentBytes = 20 * square.MaxBlockLength
-	// Blocks fetched for old heights have their own budgets, so that repair and
-	// catch-up cannot evict recent ones.
-	maxStorageHistoricalBytes = square.MaxBlockLength
-	maxRelayHistoricalBytes   = 4 * square.MaxBlockLength
-
 	maxConcurrentExtensions = 2
 	// idleSquareLifetime lets consecutive uses of an old block share one extension.
 	idleSquareLifetime = 1500 * time.Millisecond
@@ -35,17 +24,21 @@ type RecordReader interface {
 	Get(header.Hash) (ledger.Record, bool)
 }
 
-// Cache holds the blocks verified in the last Lifetime. It is safe for concurrent use.
+// Cache holds the blocks verified in the last budget.BlockLifetime, or within a shorter retention. It is safe for concurrent use.
 type Cache struct {
-	ledger             RecordReader
-	pinsNewest         bool
-	maxHistoricalBytes int
-	lifetime           time.Duration
-	extensionSlots     chan struct{}
-	sampled            sampledSquares
+	ledger         RecordReader
+	pinsNewest     bool
+	lifetime       time.Duration
+	extensionSlots chan struct{}
+	sampled        sampledBlocks
 
 	mutex  sync.RWMutex
-	blocks []*Block // oldest first
+	blocks map[header.Hash]*Block
+	// Blocks fetched for old heights have their own budget, so that repair and catch-up cannot evict recent ones.
+	recent, historical blockClass
+	// newestSize and newestTime describe the last block that was added.
+	newestSize int
+	newestTime time.Time
 	// The cache is a user of the squares of pinned and idle. Either may be nil.
 	pinned     *Block // a relay's newest block
 	idle       *Block // the most recently used other block
@@ -54,30 +47,21 @@ type Cache struct {
 
 // New returns an empty Cache. records tells it which blocks are certified.
 func New(runtime *service.Runtime, records RecordReader) *Cache {
-	return newCache(runtime.Self.Role, records, runtime.Network.Retention)
-}
-
-func newCache(role roster.Role, records RecordReader, retention time.Duration) *Cache {
-	c := &Cache{
-		ledger: records, lifetime: min(Lifetime, retention),
-		maxHistoricalBytes: maxStorageHistoricalBytes, extensionSlots: make(chan struct{}, maxConcurrentExtensions),
+	budgets := runtime.Budgets
+	return &Cache{
+		ledger: records, pinsNewest: runtime.Self.Role == roster.RoleRelay, lifetime: min(budget.BlockLifetime, runtime.Network.Retention),
+		extensionSlots: make(chan struct{}, maxConcurrentExtensions), blocks: map[header.Hash]*Block{},
+		sampled:    sampledBlocks{squareAccount: budgets.Get(budget.SampledSquares), parityAccount: budgets.Get(budget.ParityRows)},
+		recent:     blockClass{account: budgets.Get(budget.RecentBlocks), minLimit: budget.DispersalWindow},
+		historical: blockClass{account: budgets.Get(budget.HistoricalBlocks)},
 	}
-	if role == roster.RoleRelay {
-		c.pinsNewest, c.maxHistoricalBytes = true, maxRelayHistoricalBytes
-	}
-	return c
 }
 
 // GetBlock returns nil if the block is not cached.
 func (c *Cache) GetBlock(hash header.Hash) *Block {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	for _, block := range slices.Backward(c.blocks) {
-		if block.Hash == hash {
-			return block
-		}
-	}
-	return nil
+	return c.blocks[hash]
 }
 
 // AddBlock takes ownership of the verified square of blockHeader. The caller is its first user, and must call RetainSquare.
@@ -89,10 +73,15 @@ func (c *Cache) AddBlock(blockHeader header.Header, extended *square.Square, isH
 
 // insertBlock replaces any earlier copy. No other goroutine may know block yet.
 func (c *Cache) insertBlock(block *Block) {
-	block.creationTime, block.expiry = time.Now(), time.Now().Add(c.lifetime)
 	c.mutex.Lock()
-	c.blocks = append(slices.DeleteFunc(c.blocks, func(other *Block) bool { return other.Hash == block.Hash }), block)
-	c.evictLocked(block.IsHistorical)
+	now := time.Now()
+	block.expiry, c.newestSize, c.newestTime = now.Add(c.lifetime), block.getSize(), now
+	if earlier := c.blocks[block.Hash]; earlier != nil {
+		c.getClass(earlier).certified.removeBlock(earlier)
+		c.getClass(earlier).unchecked.removeBlock(earlier)
+	}
+	c.blocks[block.Hash] = block
+	c.getClass(block).unchecked.pushBlock(block)
 	var unpinned *Block
 	if c.pinsNewest && !block.IsHistorical {
 		block.userCount++
@@ -102,77 +91,40 @@ func (c *Cache) insertBlock(block *Block) {
 	if unpinned != nil {
 		unpinned.releaseSquare()
 	}
+	c.trimBlocks(now)
 }
 
-// evictLocked enforces the budget of one class of blocks. It evicts the oldest first, and never the newest.
-// Uncertified blocks go before certified ones while they hold over a third of the budget, so that those in flight stay.
-func (c *Cache) evictLocked(isHistorical bool) {
-	excessBytes, excessCount := -maxRecentBytes, -maxCachedCount
-	if isHistorical {
-		excessBytes = -c.maxHistoricalBytes
+func (c *Cache) getClass(block *Block) *blockClass {
+	if block.IsHistorical {
+		return &c.historical
 	}
-	uncertifiedExcessBytes, uncertifiedExcessCount := excessBytes/3, excessCount/3
-	for _, block := range c.blocks {
-		if block.IsHistorical == isHistorical {
-			excessBytes += block.getSize()
-			excessCount++
-		}
+	return &c.recent
+}
+
+// trimBlocks frees the blocks that have expired at now or exceed their budgets.
+func (c *Cache) trimBlocks(now time.Time) {
+	c.mutex.Lock()
+	removed := append(c.recent.trimBlocks(now, c.isCertified), c.historical.trimBlocks(now, c.isCertified)...)
+	for _, block := range removed {
+		delete(c.blocks, block.Hash)
 	}
-	if excessBytes <= 0 && excessCount <= 0 {
-		return
-	}
-	for _, block := range c.blocks {
-		if block.IsHistorical == isHistorical && !c.isCertifiedLocked(block) {
-			uncertifiedExcessBytes += block.getSize()
-			uncertifiedExcessCount++
-		}
-	}
-	newest := c.blocks[len(c.blocks)-1]
-	for _, evictsCertified := range []bool{false, true} {
-		c.blocks = slices.DeleteFunc(c.blocks, func(block *Block) bool {
-			if excessBytes <= 0 && excessCount <= 0 || block.IsHistorical != isHistorical || block == newest {
-				return false
-			}
-			if !evictsCertified && (block.isCertified || uncertifiedExcessBytes <= 0 && uncertifiedExcessCount <= 0) {
-				return false
-			}
-			uncertifiedExcessBytes -= block.getSize()
-			uncertifiedExcessCount--
-			excessBytes -= block.getSize()
-			excessCount--
-			return true
-		})
+	c.mutex.Unlock()
+	for _, block := range removed {
+		block.recycleData()
 	}
 }
 
-// isCertifiedLocked remembers a certificate. A full cache would otherwise read every record for each new block.
-func (c *Cache) isCertifiedLocked(block *Block) bool {
-	if !block.isCertified {
-		record, _ := c.ledger.Get(block.Hash)
-		block.isCertified = record.Certificate != nil
-	}
-	return block.isCertified
+func (c *Cache) isCertified(block *Block) bool {
+	record, _ := c.ledger.Get(block.Hash)
+	return record.Certificate != nil
 }
 
-// ExpireBlocks frees the blocks and squares whose lifetime has ended at now.
+// ExpireBlocks frees the blocks and squares whose lifetime has ended at now, and follows a budget that has shrunk.
 func (c *Cache) ExpireBlocks(now time.Time) {
 	c.releaseSquareIf(&c.idle, func(*Block) bool { return now.After(c.idleExpiry) })
 	c.releaseSquareIf(&c.pinned, func(block *Block) bool { return now.After(block.expiry) })
-	var expired []*Block
-	c.mutex.Lock()
-	c.blocks = slices.DeleteFunc(c.blocks, func(block *Block) bool {
-		if !now.After(block.expiry) {
-			return false
-		}
-		expired = append(expired, block)
-		return true
-	})
-	remaining := slices.Clone(c.blocks)
-	c.mutex.Unlock()
-	c.sampled.expireSamplingData(remaining, now)
-	for _, block := range expired {
-		block.recycleData()
-	}
+	c.sampled.expireSamplingData(now)
+	c.trimBlocks(now)
 }
 
 // UseSquare calls use with the square of a cached block, and reports whether there was one. The square

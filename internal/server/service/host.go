@@ -77,7 +77,9 @@ type Host struct {
 	httpServer *HTTPServer
 	stages     *prometheus.HistogramVec
 	trace      trace
-	budgets    budget.Process
+
+	budgets       budget.Process
+	memoryLimiter *memoryLimiter // nil unless OpenHost has started it
 
 	addresses        AddressSet
 	pendingListeners []net.Listener // bound, but not yet passed to Port
@@ -87,17 +89,17 @@ type Host struct {
 }
 
 // OpenHost checks the roles of the keys, locks the data directory, loads the chain and binds the HTTP port.
-// It sets the process's garbage collection target unless GOGC is set. The caller must call Close.
+// It sets the process's garbage collection target and memory limit, unless GOGC and GOMEMLIMIT do. The caller must call Close.
 func OpenHost(config Config, role roster.Role) (*Host, error) {
-	configureCollector(role)
 	h, err := NewHost(config, role)
 	if err == nil {
+		h.memoryLimiter = startMemoryLimiter(role, &h.budgets)
 		h.httpServer.WatchDisk(h.DataDirectory)
 	}
 	return h, err
 }
 
-// NewHost is OpenHost without the garbage collection target and the disk metrics, for a process with several hosts.
+// NewHost is OpenHost without those settings and the disk metrics, for a process with several hosts.
 func NewHost(config Config, role roster.Role) (*Host, error) {
 	for _, key := range config.listKeys() {
 		if key.Role != role {
@@ -140,6 +142,7 @@ func (h *Host) acquireResources() (err error) {
 	h.HTTPAddress, h.Mux, h.Metrics = h.httpServer.Address(), h.httpServer.Mux, h.httpServer.Metrics
 	h.httpServer.SetLogger(h.Logger)
 	h.stages = registerStageHistogram(h.Metrics)
+	registerBudgetMetrics(h.Metrics, &h.budgets)
 	h.Mux.Handle("GET "+TraceRoute, &h.trace)
 	chain, _ := h.Chain.Get()
 	h.Port = transport.NewPort(chain.Latest(), h.Logger, h.CountDrop)
@@ -192,6 +195,9 @@ func runTasks(ctx context.Context, tasks []Task) error {
 
 // Close releases the ports and the data directory. It is idempotent.
 func (h *Host) Close() {
+	if h.memoryLimiter != nil {
+		h.memoryLimiter.isStopped.Store(true)
+	}
 	if h.Port != nil {
 		h.Port.Close()
 	}
