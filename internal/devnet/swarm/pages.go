@@ -5,19 +5,23 @@ import (
 	"sync"
 )
 
-const (
-	// pageSize is the largest value of a light.Store.
-	pageSize = 4 << 10
-	// mappingSize is the unit in which a pageAllocator grows.
-	mappingSize = 16 << 20
-)
+// mappingSize is the unit in which a pageAllocator grows.
+const mappingSize = 16 << 20
 
 // pageAllocator takes the place of the light nodes' disks. Stored records are most of a swarm's memory, and
 // in the Go heap the collector would match them with as much garbage. It reuses pages, and never unmaps them.
 type pageAllocator struct {
+	// pageSize is the size of the largest record. It is set before the first use.
+	pageSize int
+
 	mutex     sync.Mutex
 	freePages [][]byte
 	unused    []byte // The rest of the last mapping.
+}
+
+// isPaged reports whether a store keeps value in a page.
+func (a *pageAllocator) isPaged(value []byte) bool {
+	return a.pageSize/2 < len(value) && len(value) <= a.pageSize
 }
 
 // allocatePage returns an empty slice with a capacity of pageSize.
@@ -28,12 +32,12 @@ func (a *pageAllocator) allocatePage() (page []byte, err error) {
 		page, a.freePages = a.freePages[last], a.freePages[:last]
 		return page, nil
 	}
-	if len(a.unused) == 0 {
+	if len(a.unused) < a.pageSize {
 		if a.unused, err = mapMemory(mappingSize); err != nil {
 			return nil, fmt.Errorf("map %d bytes for stored records: %w", mappingSize, err)
 		}
 	}
-	page, a.unused = a.unused[:0:pageSize], a.unused[pageSize:]
+	page, a.unused = a.unused[:0:a.pageSize], a.unused[a.pageSize:]
 	return page, nil
 }
 
@@ -53,7 +57,8 @@ func (a *pageAllocator) reservePages(pageCount int) (err error) {
 		}
 	}
 	for _, page := range pages {
-		a.freePage(append(page, 1))
+		clear(page[:a.pageSize])
+		a.freePage(page)
 	}
 	return nil
 }

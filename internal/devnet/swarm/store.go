@@ -54,9 +54,6 @@ func newStore(usage *storeUsage, content storeContent) (*store, error) {
 	return s, nil
 }
 
-// isPaged reports whether a store keeps value in a page.
-func isPaged(value []byte) bool { return pageSize/2 < len(value) && len(value) <= pageSize }
-
 func (s *store) Get(key string) ([]byte, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -64,7 +61,7 @@ func (s *store) Get(key string) ([]byte, error) {
 }
 
 func (s *store) Put(key string, value []byte) error {
-	if isPaged(value) {
+	if s.usage.pages.isPaged(value) {
 		page, err := s.usage.pages.allocatePage()
 		if err != nil {
 			return err
@@ -91,7 +88,7 @@ func (s *store) Delete(key string) error {
 func (s *store) releaseValue(key string) {
 	value := s.values[key]
 	s.usage.addRecords(key, value, -1)
-	if isPaged(value) {
+	if s.usage.pages.isPaged(value) {
 		s.usage.pages.freePage(value)
 	}
 }

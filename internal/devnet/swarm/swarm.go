@@ -20,6 +20,7 @@ import (
 	"github.com/baltra/dasnet/internal/devnet/conditions"
 	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/plan"
+	"github.com/baltra/dasnet/internal/protocol/retained"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/transport/netem"
@@ -112,6 +113,7 @@ func (s *swarm) serve(ctx context.Context) error {
 		server.EnableProfiling()
 	}
 	s.registerMetrics(server.Metrics)
+	s.usage.pages.pageSize = retained.GetMaxSize(int(s.Plan.Timeline.Network.BlockSize))
 	if err := s.createMembers(); err != nil {
 		return err
 	}

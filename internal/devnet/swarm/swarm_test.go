@@ -11,6 +11,7 @@ import (
 	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/devnet/plan"
 	"github.com/baltra/dasnet/internal/devnet/scenario"
+	"github.com/baltra/dasnet/internal/protocol/retained"
 	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
 	"github.com/baltra/dasnet/light"
 )
@@ -122,7 +123,8 @@ func TestUsageCountsOnlyCurrentBlockRecords(t *testing.T) {
 }
 
 func TestReusedPagesAlterNoValue(t *testing.T) {
-	var usage storeUsage
+	const pageSize = retained.MaxSize
+	usage := storeUsage{pages: pageAllocator{pageSize: pageSize}}
 	expected := bytes.Repeat([]byte{1}, pageSize)
 	current, err := newStore(&usage, storeContent{"block-a": expected, "block-b": expected})
 	requireNoError(t, err)

@@ -24,7 +24,7 @@ func limitFetchQuota(links *interceptor) func(*relaytest.Cluster) {
 		geometry := c.NewBlock(1, 0).Square.Geometry()
 		circuitSize := shardsPerCircuit * (geometry.ShardSize() + geometry.RootListSize() + history.ShardFetchOverhead)
 		links.modifyLimits = func(_ int, limits *relay.Limits) {
-			limits.Fetch = history.FetchLimit{BytesPerSecond: circuitSize / 4, BurstSize: 2 * circuitSize}
+			limits.Fetch.BytesPerSecond, limits.Fetch.BurstSize = circuitSize/4, 2*circuitSize
 		}
 	}
 }

@@ -58,11 +58,15 @@ type Record struct {
 func Fits(geometry square.Geometry, shardMask uint32, certificateSize int) bool {
 	cellCount := bits.OnesCount32(shardMask)
 	size := fixedSize + cellCount*geometry.SampleSize() + bits.OnesCount64(findSiblings(shardMask))*hashSize + certificateSize
-	sizeLimit := MaxSize
-	if geometry.BlockLength > largeBlockThreshold {
-		sizeLimit = MaxLargeSize
+	return cellCount <= MaxCellCount && size <= GetMaxSize(geometry.BlockLength)
+}
+
+// GetMaxSize returns the bound on the encoded record of a block of blockLength bytes.
+func GetMaxSize(blockLength int) int {
+	if blockLength > largeBlockThreshold {
+		return MaxLargeSize
 	}
-	return cellCount <= MaxCellCount && size <= sizeLimit
+	return MaxSize
 }
 
 // findSiblings returns the mask of the tree nodes that are beside a path from a shard in shardMask, but on none.

@@ -15,7 +15,7 @@ import (
 const (
 	shardFetcherCount = 16
 	blockFetcherCount = 2
-	// FetchTimeout bounds the fetch of a block or of its shards.
+	// FetchTimeout bounds the fetch of a block or of a shard.
 	FetchTimeout = 10 * time.Second
 	// missedBlockDelay after its certificate, a block that has not arrived is fetched.
 	missedBlockDelay = 2 * time.Second
@@ -24,13 +24,15 @@ const (
 // serveFromFetchedShards fetches the missing shards of a block concurrently, each once. Jobs that
 // arrive meanwhile, such as retries, share the result.
 func (s *Server) serveFromFetchedShards(ctx context.Context, queue *jobQueue, block *blockJobs) {
-	ctx, cancel := context.WithTimeout(ctx, FetchTimeout)
-	defer cancel()
+	geometry, isOld := block.header.Commitment.Geometry(), !IsRecent(block.header.Height, s.getHead())
 	loaders := slices.Repeat([]rowLoader{s.newCacheLoader(block.header)}, square.ShardCount)
 	for loadedMask := s.getCachedShards(block.header); ; {
 		missingMask := queue.readShardMask(block) &^ loadedMask
 		if missingMask == 0 {
 			break
+		}
+		if isOld {
+			s.oldFetches.chargeBytes(ctx, bits.OnesCount32(missingMask)*geometry.ShardSize())
 		}
 		var fetches sync.WaitGroup
 		for mask := missingMask; mask != 0; mask &= mask - 1 {
@@ -41,15 +43,20 @@ func (s *Server) serveFromFetchedShards(ctx context.Context, queue *jobQueue, bl
 		loadedMask |= missingMask
 	}
 	queue.removeBlock(block)
-	rowsPerShard := block.header.Commitment.Geometry().RowsPerShard()
+	rowsPerShard := geometry.RowsPerShard()
 	source := sampleSource{loadRow: func(sampler *square.RowSampler, rowIndex int) error {
 		return loaders[rowIndex/rowsPerShard](sampler, rowIndex)
 	}}
 	s.config.OldShare.RunWork(ctx, func() { s.serveJobs(block, source) })
+	if isOld {
+		s.chargeReplies(ctx, block)
+	}
 }
 
 // fetchShard caches only an assigned shard, so that requests cannot enlarge the cache.
 func (s *Server) fetchShard(ctx context.Context, sampled header.Header, shardIndex int) rowLoader {
+	ctx, cancel := context.WithTimeout(ctx, FetchTimeout)
+	defer cancel()
 	roots, shard, err := s.replica.FetchShard(ctx, sampled, shardIndex)
 	if err != nil {
 		return func(*square.RowSampler, int) error { return err }

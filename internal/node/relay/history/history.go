@@ -28,6 +28,8 @@ const (
 	// maxQueuedReplyCount bounds each of the queues over all middles.
 	maxQueuedReplyCount = 128 << 10
 	expiryInterval      = 8 * time.Second
+	// hopCount relays send each reply.
+	hopCount = 3
 )
 
 // IsRecent reports whether height is less than RecentHeightCount below head.
@@ -52,13 +54,14 @@ type Config struct {
 
 // Server is safe for concurrent use. Separate queues keep old heights and slow fetches from delaying new blocks.
 type Server struct {
-	config         Config
-	runtime        *service.Runtime
-	replica        *dispersal.Replica
-	shards         *shardstore.Store
-	writer         *cacheWriter
-	assignedShards []int
-	fetchQuota     fetchQuota
+	config                 Config
+	runtime                *service.Runtime
+	replica                *dispersal.Replica
+	shards                 *shardstore.Store
+	writer                 *cacheWriter
+	assignedShards         []int
+	fetchQuota             fetchQuota
+	oldReplies, oldFetches linkShare
 
 	recent, old, shardFetches, blockFetches *jobQueue
 }
@@ -73,6 +76,8 @@ func NewServer(runtime *service.Runtime, replica *dispersal.Replica, shards *sha
 		recent: newQueue(), old: newQueue(), shardFetches: newQueue(), blockFetches: newQueue(),
 	}
 	s.recent.isFair = true
+	s.oldReplies.bytesPerSecond = config.FetchLimit.LinkRate / hopCount
+	s.oldFetches.bytesPerSecond = max(config.FetchLimit.LinkRate, config.FetchLimit.BytesPerSecond)
 	s.writer = newCacheWriter(runtime.Budgets.Get(budget.ShardWrites), shards.SyncBlock, s.reportWriteFailure)
 	s.shardFetches.admitJob, s.blockFetches.admitJob = s.admitFetch, admitBlockFetch
 	return s
@@ -144,7 +149,16 @@ func (s *Server) newLocalProcessor(share *rounds.Share) jobProcessor {
 	return func(ctx context.Context, queue *jobQueue, block *blockJobs) {
 		queue.removeBlock(block)
 		share.RunWork(ctx, func() { s.serveLocally(block) })
+		if queue == s.old {
+			s.chargeReplies(ctx, block)
+		}
 	}
+}
+
+// chargeReplies pauses after the replies for an old block. Jobs accumulate meanwhile, so
+// a backlog is cheaper per reply, and the later replies shrink the light nodes' windows.
+func (s *Server) chargeReplies(ctx context.Context, block *blockJobs) {
+	s.oldReplies.chargeBytes(ctx, block.countSamples()*block.header.Commitment.Geometry().SampleSize())
 }
 
 // serveLocally answers from memory or from the shard cache, and passes the remaining jobs to the shard fetchers.

@@ -15,16 +15,22 @@ const (
 	exitFetchBurst = 640 << 20
 	// ShardFetchOverhead is the cost of one request to a storage node, in bytes.
 	ShardFetchOverhead = 16 << 10
+	// oldLinkRate is a fifth of a link of 1 Gbit/s.
+	oldLinkRate = 24 << 20
 	// maxFetchDelay leaves time for the fetch before the middle ends the reply.
 	maxFetchDelay = FetchTimeout / 2
 )
 
 // FetchLimit bounds the bytes that an exit fetches without caching them. Each middle may cause half of them.
-type FetchLimit struct{ BytesPerSecond, BurstSize int }
+type FetchLimit struct {
+	BytesPerSecond, BurstSize int
+	// LinkRate is the bytes per second of each relay's link that the replies for old heights may take. It also paces a burst of their fetches.
+	LinkRate int
+}
 
 // GetDefaultFetchLimit returns the limit of one of relayCount relays.
 func GetDefaultFetchLimit(relayCount int) FetchLimit {
-	return FetchLimit{BytesPerSecond: networkFetchRate / relayCount, BurstSize: exitFetchBurst}
+	return FetchLimit{BytesPerSecond: networkFetchRate / relayCount, BurstSize: exitFetchBurst, LinkRate: oldLinkRate}
 }
 
 type fetchQuota struct {
