@@ -46,10 +46,11 @@ func (f *blobFlags) printBlobs(command *cobra.Command, list client.BlobList) err
 	if list.IsIndexMalformed {
 		command.PrintErrf("dasnet: height %d has a malformed index, and so no blobs\n", list.Height)
 	}
-	encoder := json.NewEncoder(command.OutOrStdout())
 	if f.outputDirectory == "" {
-		return encoder.Encode(list)
+		_, err := command.OutOrStdout().Write(append(list.EncodeJSON(), '\n'))
+		return err
 	}
+	encoder := json.NewEncoder(command.OutOrStdout())
 	if err := os.MkdirAll(f.outputDirectory, 0o755); err != nil {
 		return err
 	}

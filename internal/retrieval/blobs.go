@@ -1,6 +1,7 @@
 package retrieval
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -18,7 +19,7 @@ const (
 	firstPrefixLength = 2 << 10
 )
 
-// RangeProver returns the result of Fetcher.FetchProvenRange for one block.
+// RangeProver returns the result of Fetcher.FetchProvenRange for one block, which it has verified.
 type RangeProver func(offset, length int) ([]byte, error)
 
 // ProvenIndex is the verified blob index of a block. It is empty for a raw block and for a malformed index.
@@ -61,7 +62,7 @@ func verifyIndex(h header.Header, prefixLength int, proven []byte) (_ ProvenInde
 	return ProvenIndex{index, isMalformed, prefixLength, proven}, blob.GetRequiredLength(prefix, h.Commitment.BlockLength), err
 }
 
-// ReadBlobs downloads and verifies the blobs of namespace. certified is the block of the index.
+// ReadBlobs gets the blobs of namespace from prove, whose result it overwrites. certified is the block of the index.
 func (p ProvenIndex) ReadBlobs(certified Entry, namespace string, prove RangeProver) (blob.List, error) {
 	list := blob.List{
 		Height: certified.Header.Height, HeaderHash: certified.Header.Hash(), Namespace: namespace,
@@ -78,18 +79,17 @@ func (p ProvenIndex) ReadBlobs(certified Entry, namespace string, prove RangePro
 	if err != nil {
 		return blob.List{}, err
 	}
-	data, err := rangeproof.VerifyRange(certified.Header.Commitment, offset, length, proven)
-	if err != nil {
+	data, reader := proven[:0], wire.NewReader(proven) // The data moves toward the start, in place.
+	for row := range rangeproof.SplitRows(certified.Header.Commitment.Geometry(), offset, length) {
+		list.Proof = append(list.Proof, reader.ReadBytes(row.PrefixLength)...)
+		data = append(data, reader.ReadBytes(row.DataLength)...)
+		list.Proof = append(list.Proof, reader.ReadBytes(row.SuffixLength)...)
+	}
+	if err := reader.Finish(); err != nil {
 		return blob.List{}, err
 	}
 	for _, entry := range entries {
 		list.Blobs = append(list.Blobs, blob.Blob{Offset: entry.Offset, Length: entry.Length, Data: data[entry.Offset-offset:][:entry.Length:entry.Length]})
-	}
-	for part := range rangeproof.SplitParts(certified.Header.Commitment.Geometry(), offset, length) {
-		if !part.IsData {
-			list.Proof = append(list.Proof, proven[:part.Length]...)
-		}
-		proven = proven[part.Length:]
 	}
 	return list, nil
 }
@@ -141,24 +141,21 @@ func (p ProvenIndex) verifyList(h header.Header, list blob.List, remainder []byt
 	if length == 0 {
 		return reader.Finish()
 	}
-	proven, blobs := make([]byte, 0, length+len(remainder)), list.Blobs
-	var data []byte // the rest of the current blob
-	for part := range rangeproof.SplitParts(h.Commitment.Geometry(), offset, length) {
-		if !part.IsData {
-			proven = append(proven, reader.ReadBytes(part.Length)...)
-			continue
-		}
-		for end := len(proven) + part.Length; len(proven) < end; {
+	var proven, data []byte // one row, and the rest of the current blob
+	blobs := list.Blobs
+	for row := range rangeproof.SplitRows(h.Commitment.Geometry(), offset, length) {
+		proven = append(proven[:0], reader.ReadBytes(row.PrefixLength)...)
+		for end := len(proven) + row.DataLength; len(proven) < end; {
 			if len(data) == 0 {
 				data, blobs = blobs[0].Data, blobs[1:]
 			}
 			count := min(len(data), end-len(proven))
 			proven, data = append(proven, data[:count]...), data[count:]
 		}
+		proven = append(proven, reader.ReadBytes(row.SuffixLength)...)
+		if err := cmp.Or(reader.Err(), rangeproof.CheckCells(h.Commitment, row.Cells, proven)); err != nil {
+			return err
+		}
 	}
-	if err := reader.Finish(); err != nil {
-		return err
-	}
-	_, err := rangeproof.VerifyRange(h.Commitment, offset, length, proven)
-	return err
+	return reader.Finish()
 }

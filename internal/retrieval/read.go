@@ -222,7 +222,7 @@ func (f *Fetcher) fetchProvenCells(ctx context.Context, h header.Header, cells r
 		return request{kind: KindReadCells, hash: job.hash, cells: parts[shardIndex]}, rangeproof.GetMaxSize(geometry, parts[shardIndex])
 	}
 	job.acceptReply = func(shardIndex int, reply []byte) error {
-		_, err := rangeproof.VerifyCells(h.Commitment, parts[shardIndex], reply)
+		err := rangeproof.CheckCells(h.Commitment, parts[shardIndex], reply)
 		if err == nil {
 			stored[shardIndex].Do(func() { replies[shardIndex] = reply })
 		}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -140,9 +139,6 @@ func (h *handler) getBlobList(ctx context.Context, entry retrieval.Entry, index 
 			return nil, err
 		}
 		list, err := blob.DecodeList(encoded)
-		if err != nil {
-			return nil, err
-		}
-		return json.Marshal(list)
+		return list.EncodeJSON(), err
 	})
 }

@@ -124,23 +124,33 @@ func VerifyRange(commitment square.Commitment, offset, length int, proven []byte
 // VerifyCells checks consecutive results of AppendCells against the commitment and the
 // requested range, and returns the cells' bytes.
 func VerifyCells(commitment square.Commitment, cells Cells, reply []byte) ([]byte, error) {
+	verified := make([]byte, 0, (cells.End-cells.Start)*commitment.Geometry().CellSize)
+	if err := visitCells(commitment, cells, reply, func(data []byte) { verified = append(verified, data...) }); err != nil {
+		return nil, err
+	}
+	return verified, nil
+}
+
+// CheckCells is VerifyCells without the copy of the cells' bytes.
+func CheckCells(commitment square.Commitment, cells Cells, reply []byte) error {
+	return visitCells(commitment, cells, reply, func([]byte) {})
+}
+
+// visitCells passes the verified cells of each row to visit.
+func visitCells(commitment square.Commitment, cells Cells, reply []byte, visit func([]byte)) error {
 	g := commitment.Geometry()
 	reader := wire.NewReader(reply)
-	verified := make([]byte, 0, (cells.End-cells.Start)*g.CellSize)
 	for row, segment := range cells.Split(g.K) {
 		data := reader.ReadBytes((segment.End - segment.Start) * g.CellSize)
 		if reader.Err() != nil {
 			break
 		}
 		if computeSegmentRoot(g, row*g.Width()+segment.Start%g.K, data, reader) != commitment.RowRoot {
-			return nil, fmt.Errorf("range proof of row %d does not match the header's row root", row)
+			return fmt.Errorf("range proof of row %d does not match the header's row root", row)
 		}
-		verified = append(verified, data...)
+		visit(data)
 	}
-	if err := reader.Finish(); err != nil {
-		return nil, err
-	}
-	return verified, nil
+	return reader.Finish()
 }
 
 // computeSegmentRoot hashes data, consecutive cells from leaf index first, up
@@ -161,16 +171,17 @@ func computeSegmentRoot(g square.Geometry, first int, data []byte, proof *wire.R
 	return nodes[0]
 }
 
-// Part is a run of bytes in the proven cells of a byte range.
-type Part struct {
-	Length int
-	IsData bool // whether the bytes belong to the range. The others are hashes and the rest of its first and last cell.
+// RowLayout divides one row's part of the proven cells of a byte range. The DataLength bytes that belong to the
+// range follow PrefixLength bytes of its first cell, and precede SuffixLength bytes of its last cell and of hashes.
+type RowLayout struct {
+	Cells                                  Cells
+	PrefixLength, DataLength, SuffixLength int
 }
 
-// SplitParts yields the parts of the proven cells of a valid range, in order.
-func SplitParts(g square.Geometry, offset, length int) iter.Seq[Part] {
+// SplitRows yields the layout of each row that a valid range touches, in order.
+func SplitRows(g square.Geometry, offset, length int) iter.Seq[RowLayout] {
 	cells, _ := FindCells(g, offset, length)
-	return func(yield func(Part) bool) {
+	return func(yield func(RowLayout) bool) {
 		for row, segment := range cells.Split(g.K) {
 			start, end := segment.Start*g.CellSize, segment.End*g.CellSize
 			dataStart, dataEnd := max(start, offset), min(end, offset+length)
@@ -178,8 +189,7 @@ func SplitParts(g square.Geometry, offset, length int) iter.Seq[Part] {
 			for level := range getTreeDepth(g) {
 				hashCount += first>>level&1 + 1 - last>>level&1
 			}
-			if !yield(Part{dataStart - start, false}) || !yield(Part{dataEnd - dataStart, true}) ||
-				!yield(Part{end - dataEnd + hashCount*len(square.Hash{}), false}) {
+			if !yield(RowLayout{segment, dataStart - start, dataEnd - dataStart, end - dataEnd + hashCount*len(square.Hash{})}) {
 				return
 			}
 		}

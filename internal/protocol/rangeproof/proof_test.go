@@ -32,11 +32,9 @@ func TestRandomRangesVerifyWithinTheirBoundAndSplitIntoTheirBytes(t *testing.T) 
 				t.Errorf("%d bytes at offset %d of %d: the proof has %d bytes and error %v", length, proof.Offset, blockLength, len(proof.Encode()), err)
 			}
 			remaining, data := proof.Cells, []byte{}
-			for part := range rangeproof.SplitParts(extended.Geometry(), proof.Offset, length) {
-				if part.IsData {
-					data = append(data, remaining[:part.Length]...)
-				}
-				remaining = remaining[part.Length:]
+			for row := range rangeproof.SplitRows(extended.Geometry(), proof.Offset, length) {
+				data = append(data, remaining[row.PrefixLength:][:row.DataLength]...)
+				remaining = remaining[row.PrefixLength+row.DataLength+row.SuffixLength:]
 			}
 			if !bytes.Equal(data, expected) || len(remaining) > 0 {
 				t.Errorf("%d bytes at offset %d of %d: the parts hold other bytes, and leave %d", length, proof.Offset, blockLength, len(remaining))
