@@ -22,6 +22,8 @@ const (
 	claimedPairCount = 20_000
 	// defaultTrialCount applies to other pairs, and to the askers of larger coalitions.
 	defaultTrialCount = 400_000
+	// largeCoalitionTrialCount replaces it for the coalitions of a roster over maxOverlappingRelayCount, each of whose trials compares hundreds of circuits.
+	largeCoalitionTrialCount = 80_000
 	// crossBlockPairCount applies to pairs of two blocks, of which one in 14 is admitted.
 	crossBlockPairCount = 4_000_000
 	// maxMeasuredTrialCount bounds the time spent on an asker figure that the check does not enforce.
@@ -181,14 +183,15 @@ func runExperiments(known *truth, experiments []*experiment, firstHeight, seed u
 // startBlockTrials starts one block's share of the trials. Each trial draws its cells independently.
 // Only the few uploaded cells get more trials than there are cells.
 func (e *experiment) startBlockTrials(workers *errgroup.Group, samples []sample, askers anonymitySet, blockCount int) {
-	askerTrialCount, shareCount := defaultTrialCount, blockCount*len(e.coalitions)
-	if len(e.coalitions[0].members) == 1 {
+	askerTrialCount, pairTrialCount, shareCount := defaultTrialCount, cmp.Or(e.pairCount, defaultTrialCount), blockCount*len(e.coalitions)
+	if first := e.coalitions[0]; len(first.members) == 1 {
 		askerTrialCount = chanceSuccessCount * len(askers.nodes)
+	} else if len(first.views) > maxOverlappingRelayCount {
+		askerTrialCount, pairTrialCount = largeCoalitionTrialCount, largeCoalitionTrialCount
 	}
 	if e.askerClaim == history.ClaimMeasured {
 		askerTrialCount = min(askerTrialCount, maxMeasuredTrialCount)
 	}
-	pairTrialCount := cmp.Or(e.pairCount, defaultTrialCount)
 	populations := slices.Repeat([][]sample{samples}, len(e.coalitions))
 	if e.selectCells != nil {
 		populations = e.selectCells(samples, len(e.coalitions))

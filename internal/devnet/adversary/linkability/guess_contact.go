@@ -90,7 +90,7 @@ func (c *coalition) matchActions(circuit *exitCircuit, kind action, eligible []n
 
 // getOwnerWeight is at most 1. It is lower for a contact of circuit's exit, as far as nodes avoid such exits.
 func (c *coalition) getOwnerWeight(node nodeID, circuit *exitCircuit) float64 {
-	if c.sessions.isContactOfExit(node, circuit) {
+	if c.views[circuit.exitIndex].hasSession(node) && c.sessions.isContactOfExit(node, circuit) {
 		return c.model.purposes[circuit.purpose].contactWeight
 	}
 	return 1

@@ -1,6 +1,8 @@
 package linkability
 
 import (
+	"math/big"
+
 	"github.com/baltra/dasnet/internal/devnet/history"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 )
@@ -53,7 +55,9 @@ type view struct {
 	head uint64
 	// As an entry or a standby, in time order.
 	sessions []*session
-	actions  [actionCount][]actionEvent
+	// sessionNodes has the bit of each node in sessions. It spares the guesser most searches of those.
+	sessionNodes big.Int
+	actions      [actionCount][]actionEvent
 	// clientsByEntry lists the nodes that named each entry, and backlogs those that reported a stale head, by the height after it.
 	clientsByEntry map[int][]nodeID
 	backlogs       map[uint64][]nodeID
@@ -67,6 +71,8 @@ type view struct {
 	// In all three roles, by block.
 	recoveries map[Tag]*recoveryView
 }
+
+func (v *view) hasSession(node nodeID) bool { return v.sessionNodes.Bit(int(node)) == 1 }
 
 // session is one connection of a light node, or the part of one during which the relay was the node's entry.
 type session struct {

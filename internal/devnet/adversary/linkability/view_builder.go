@@ -117,6 +117,7 @@ func (b *viewBuilder) openSession(key sessionKey, node nodeID, time history.Time
 		start: time, startHead: b.head, end: math.MaxInt64, endHead: math.MaxInt64,
 	}
 	b.sessions = append(b.sessions, b.openSessions[key])
+	b.sessionNodes.SetBit(&b.sessionNodes, int(node), 1)
 }
 
 func (b *viewBuilder) closeSession(key sessionKey, time history.Time) {
