@@ -11,11 +11,16 @@ import (
 	"github.com/baltra/dasnet/internal/transport/lightlink"
 )
 
+// offerInterval bounds the uploads that a relay can cause by naming an earlier epoch.
+const offerInterval = 10 * time.Minute
+
 // epochLinks holds what the node's connections need from its chain of epochs. It requires stepMutex.
 type epochLinks struct {
 	chain   *epoch.Chain
 	dialers map[uint32]*lightlink.Dialer // By epoch.
-	// fetchContext ends the downloads of links. It is nil before the first.
+	// offerAt is the earliest time of the next offer of links.
+	offerAt time.Time
+	// fetchContext ends the transfers of links. It is nil before the first.
 	fetchContext context.Context
 	endFetches   context.CancelFunc
 }
@@ -24,6 +29,13 @@ func (e *epochLinks) setChain(chain *epoch.Chain) {
 	if chain != e.chain {
 		e.chain, e.dialers = chain, map[uint32]*lightlink.Dialer{}
 	}
+}
+
+func (e *epochLinks) getFetchContext() context.Context {
+	if e.fetchContext == nil {
+		e.fetchContext, e.endFetches = context.WithCancel(context.Background())
+	}
+	return e.fetchContext
 }
 
 func (e *epochLinks) cancelFetches() {
@@ -78,10 +90,7 @@ func (n *Node) findSharedConn(relay follower.Relay) lightlink.Conn {
 // startFetch downloads the links that follow the node's chain from source. It requires stepMutex.
 func (n *Node) startFetch(source follower.Relay) {
 	e := &n.epochs
-	if e.fetchContext == nil {
-		e.fetchContext, e.endFetches = context.WithCancel(context.Background())
-	}
-	ctx, dialer, afterEpoch := e.fetchContext, n.getDialer(source.Epoch), e.chain.Latest().Epoch
+	ctx, dialer, afterEpoch := e.getFetchContext(), n.getDialer(source.Epoch), e.chain.Latest().Epoch
 	n.goroutines.Go(func() {
 		err := dialer.FetchLinks(ctx, source.Index, afterEpoch, func(encoded []byte) error {
 			err := context.Canceled // A paused node runs no step.
@@ -90,6 +99,24 @@ func (n *Node) startFetch(source follower.Relay) {
 		})
 		if err != nil {
 			n.config.Logger.Debug("download of links failed", "epoch", source.Epoch, "relay", source.Index, "error", err)
+		}
+	})
+}
+
+// offerLinks sends the links after relayEpoch to a relay that has refused a later epoch, because every server may have lost them. It requires stepMutex.
+func (n *Node) offerLinks(now time.Time, target follower.Relay, relayEpoch uint32) {
+	e := &n.epochs
+	if relayEpoch < e.chain.Root().Epoch || relayEpoch >= target.Epoch || now.Before(e.offerAt) {
+		return
+	}
+	e.offerAt = now.Add(offerInterval)
+	ctx, dialer, links := e.getFetchContext(), n.getDialer(target.Epoch), e.chain.ListLinks(relayEpoch)
+	n.goroutines.Go(func() {
+		for _, link := range links {
+			if err := dialer.OfferLink(ctx, target.Index, link.Encode()); err != nil {
+				n.config.Logger.Debug("offer of a link failed", "epoch", link.Epoch(), "relay", target.Index, "error", err)
+				return
+			}
 		}
 	})
 }

@@ -115,7 +115,8 @@ func (l *link) reportFailure(err error) {
 		if busy, isBusy := errors.AsType[*lightlink.BusyError](err); isBusy {
 			n.follower.HandleBusy(l.relay, busy.RetryDelay)
 		}
-		if isMismatch(err) {
+		if mismatch, found := errors.AsType[*lightlink.MismatchError](err); found {
+			n.offerLinks(now, l.relay, mismatch.RelayEpoch)
 			n.follower.HandleMismatch(l.relay)
 		}
 		n.recordLinkFailure(now, l.relay, err)

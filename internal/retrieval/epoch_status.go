@@ -64,6 +64,8 @@ type successorSearch struct {
 	replyCount int
 	// lowestRetainedEpochs has an element for each storage node that denied a successor.
 	lowestRetainedEpochs []uint32
+	// deniers, if not nil, receives the servers of either role that denied a successor.
+	deniers roster.NodeSet
 	// unverifiable is the error of a link that only a network file with administrators could verify.
 	unverifiable error
 }
@@ -87,7 +89,9 @@ func (s *successorSearch) addReply(node roster.NodeID, reply []byte) (isDone boo
 	case !status.IsUndecided && node.Role == roster.RoleStorage:
 		s.lowestRetainedEpochs = append(s.lowestRetainedEpochs, min(status.LowestRetainedEpoch, s.network.Epoch))
 	}
-	s.replyCount++
+	if s.replyCount++; s.deniers != nil && !status.IsUndecided {
+		s.deniers[node] = true
+	}
 	return s.isDenied(), nil
 }
 

@@ -172,6 +172,9 @@ func (c *Cluster) startProcess(member roster.Member) *Process {
 		Network: c.Chain.Root(), Key: c.GetKey(member), DataDirectory: c.GetDirectory(member), Dial: c.emulator.WrapDial(c.Dial), Listen: c.listen,
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
 	}
+	if _, isListed := c.Chain.Root().FindNode(member.IdentityKey); !isListed {
+		config.ListenAddress = member.Address
+	}
 	if c.Configure != nil {
 		c.Configure(&config)
 	}

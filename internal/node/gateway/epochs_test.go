@@ -97,22 +97,47 @@ func TestUnknownEpochIsInvalidOnlyAfterFreshDenial(t *testing.T) {
 	})
 }
 
-// The denial needs no administrator's key. Retired servers that restart with empty data directories give it too.
-func TestKnownIssueRetiredStorageQuorumMakesANewGatewayDiscardACommitment(t *testing.T) {
+// verifyAtRetiredServers returns the result of a new gateway for a valid commitment, if only deniers and honest of its file's servers run.
+func verifyAtRetiredServers(t *testing.T, selectServers func(*retrievaltest.Cluster) (deniers, honest []roster.NodeID)) (err error) {
 	synctest.Test(t, func(t *testing.T) {
 		e := retrievaltest.NewEpochs(t)
+		e.Root.AddBlock(1, []byte("first"))
+		e.Root.AddBlock(2, []byte("last"))
 		second := e.Advance(10)
 		path := formatPath(t, second, second.AddBlock(10, []byte("second")))
+		deniers, honest := selectServers(e.Root)
 		e.Root.SetFault(retrievaltest.FaultCrashed, e.Root.Servers...)
-		e.Root.SetFault(retrievaltest.FaultOldDisk, e.Root.Storage[:e.Root.Network.Quorum()]...)
-		commitment, err := hex.DecodeString(strings.TrimPrefix(path, "/get/0x"))
-		requireNoError(t, err)
+		e.Root.SetFault(retrievaltest.FaultOldDisk, deniers...)
+		e.Root.SetFault(retrievaltest.FaultNone, honest...)
+		commitment, decodeErr := hex.DecodeString(strings.TrimPrefix(path, "/get/0x"))
+		requireNoError(t, decodeErr)
 		err = newEpochHandler(t, newEpochConfig(e, e.Root.Network)).verifyUnknownEpoch(t.Context(), commitment)
-		if !errors.Is(err, altda.ErrInvalid) {
-			err = nil
-		}
-		knownissuetest.ExpectFailure(t, err)
 	})
+	return err
+}
+
+func TestRetiredStorageNodesMakeNoGatewayDiscardACommitment(t *testing.T) {
+	err := verifyAtRetiredServers(t, func(c *retrievaltest.Cluster) (_, _ []roster.NodeID) {
+		return c.Servers[:len(c.Storage)+c.Network.RelayQuorum()-1], nil
+	})
+	if !errors.Is(err, retrieval.ErrUnavailable) || errors.Is(err, altda.ErrInvalid) {
+		t.Errorf("the error is %v, expected one that selects status 503", err)
+	}
+}
+
+func TestOneHonestServerRefutesEveryOtherRetiredKey(t *testing.T) {
+	for _, index := range []int{0, roster.MinStorageCount} {
+		requireNoError(t, verifyAtRetiredServers(t, func(c *retrievaltest.Cluster) (_, _ []roster.NodeID) { return c.Servers, c.Servers[index : index+1] }))
+	}
+}
+
+// The gateway cannot tell this from a forged commitment in a network that has not changed, which must not halt a rollup.
+func TestKnownIssueBothRetiredQuorumsMakeANewGatewayDiscardACommitment(t *testing.T) {
+	err := verifyAtRetiredServers(t, func(c *retrievaltest.Cluster) (_, _ []roster.NodeID) { return c.Servers, nil })
+	if !errors.Is(err, altda.ErrInvalid) {
+		err = nil
+	}
+	knownissuetest.ExpectFailure(t, err)
 }
 
 func TestCommitmentOfRetiredKeysIsNeitherServedNorDiscarded(t *testing.T) {

@@ -35,7 +35,7 @@ func (h *handler) serveLink(writer http.ResponseWriter, request *http.Request) {
 }
 
 // verifyUnknownEpoch is altda.Verify after a search for further links. An epoch that stays unknown is
-// invalid only after a denial by the newest storage quorum that is younger than the request.
+// invalid only after a denial by both quorums of the newest one that is younger than the request.
 func (h *handler) verifyUnknownEpoch(ctx context.Context, commitment []byte) error {
 	if !h.requests.TryAcquire(1) {
 		return errTooManyReads
@@ -45,7 +45,7 @@ func (h *handler) verifyUnknownEpoch(ctx context.Context, commitment []byte) err
 	if _, err := altda.Verify(h.Fetcher.Chain.Get(), commitment); !errors.Is(err, epoch.ErrUnknownEpoch) {
 		return err
 	}
-	denied, denialErr := h.Fetcher.Synchronize(ctx)
+	denied, denialErr := h.Fetcher.ConfirmLatest(ctx)
 	_, err := altda.Verify(h.Fetcher.Chain.Get(), commitment)
 	switch {
 	case !errors.Is(err, epoch.ErrUnknownEpoch):
@@ -53,7 +53,7 @@ func (h *handler) verifyUnknownEpoch(ctx context.Context, commitment []byte) err
 	case denialErr != nil:
 		return fmt.Errorf("%w: %w", err, denialErr)
 	}
-	return fmt.Errorf("%w: %w, and the storage nodes of epoch %d deny a later one", altda.ErrInvalid, err, denied.Latest().Epoch)
+	return fmt.Errorf("%w: %w, and the servers of epoch %d deny a later one", altda.ErrInvalid, err, denied.Latest().Epoch)
 }
 
 func (networkSource) loadLinks(context.Context) {}

@@ -197,10 +197,6 @@ func TestLostEpochDelaysItsSuccessorByAMinute(t *testing.T) {
 	runEpochTest(t, func(_ *testing.T, f *epochFixture) {
 		next := f.changeRoles(roster.RoleProducer, roster.RoleStorage, roster.RoleRelay)
 		f.WaitUntilReady(next)
-		// A waiting producer polls for links, and only the members of the root can supply this one.
-		f.WaitUntil("the new producer has the link", func() bool {
-			return strings.Contains(f.Get(next.Producers[0], "/activez").Body.String(), `"epoch":2`)
-		})
 		f.Stop(f.Chain.Root().ListMembers()...)
 		time.Sleep(100 * time.Second)
 		f.requireHeight(next.Producers[0], "new", next.FirstHeight)

@@ -13,6 +13,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/server/transition"
+	"github.com/baltra/dasnet/internal/transport/chainsync"
 	"github.com/baltra/dasnet/internal/transport/lightlink"
 )
 
@@ -63,7 +64,7 @@ func (r *Relay) Serve(ctx context.Context, options Options, serveClient func(lig
 // NewPort checks options, and that an address of the port is free.
 func NewPort(host *service.Host, options Options) (_ *Port, err error) {
 	p := &Port{host: host, options: options, opened: make(chan struct{})}
-	p.handler, p.open = frontend.NewPort(host.CountDrop, p.listLinks), sync.OnceFunc(func() { close(p.opened) })
+	p.handler, p.open = frontend.NewPort(host.CountDrop, p.listLinks, p.acceptLink), sync.OnceFunc(func() { close(p.opened) })
 	if p.listen, err = frontend.PrepareListener(host, options); err != nil {
 		return nil, err
 	}
@@ -97,6 +98,14 @@ func (p *Port) listLinks(afterEpoch uint32) (encoded [][]byte) {
 		encoded = append(encoded, link.Encode())
 	}
 	return encoded
+}
+
+func (p *Port) acceptLink(encoded []byte) error {
+	link, err := epoch.DecodeLink(encoded)
+	if err != nil {
+		return err
+	}
+	return p.host.Chain.AcceptOffer(chainsync.EncodeUpdate([]*epoch.Link{link}, chainsync.Start{}))
 }
 
 // bindAddresses listens on the addresses of this relay in chain that bound lacks.

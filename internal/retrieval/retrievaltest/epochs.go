@@ -2,6 +2,7 @@ package retrievaltest
 
 import (
 	"context"
+	"net"
 	"slices"
 	"sync"
 	"testing"
@@ -71,6 +72,7 @@ func (e *Epochs) getCluster(network *roster.Network) *Cluster {
 func (e *Epochs) NewChainFetcher(root *roster.Network) *retrieval.ChainFetcher {
 	return retrieval.NewChainFetcher(retrieval.ChainConfig{
 		Chain:        epoch.NewTracker(root),
+		Dial:         func(context.Context, string, string) (net.Conn, error) { return nil, transport.ErrNotConnected },
 		GetRequester: func(network *roster.Network) transport.Requester { return e.getCluster(network) },
 		FetchLinks: func(_ context.Context, known *epoch.Chain) (*epoch.Chain, error) {
 			for _, network := range known.Networks() {

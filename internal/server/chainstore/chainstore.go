@@ -16,6 +16,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/baltra/dasnet/internal/base/atomicfile"
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/epoch"
@@ -33,10 +35,14 @@ const fileVersion = 1
 // closeDelay lets the blocks in flight of an epoch finish after the first certificate of the next one.
 const closeDelay = 10 * time.Second
 
+// offerRate bounds the offers per second, and at once. Each can cause one failing verification.
+const offerRate = 20
+
 // Store is a chainsync.State that only advances. It is safe for concurrent use.
 type Store struct {
-	path   string
-	logger *slog.Logger
+	path       string
+	logger     *slog.Logger
+	offerLimit *rate.Limiter
 
 	// writeMutex serializes updates, and is taken before mutex, which no write holds.
 	writeMutex sync.Mutex
@@ -55,7 +61,7 @@ func Open(directory string, root *roster.Network, logger *slog.Logger) (*Store, 
 		return nil, err
 	}
 	s := &Store{
-		path: filepath.Join(directory, FileName), logger: logger,
+		path: filepath.Join(directory, FileName), logger: logger, offerLimit: rate.NewLimiter(offerRate, offerRate),
 		state: chainsync.State{Chain: chain}, changed: make(chan struct{}),
 	}
 	content, err := os.ReadFile(s.path)
@@ -130,6 +136,16 @@ func (s *Store) Pull(ctx context.Context, mesh transport.Requester, peer roster.
 	state, err := state.Pull(ctx, func(ctx context.Context, kind transport.Kind, payload []byte, maxReplySize int) ([]byte, error) {
 		return mesh.Request(ctx, peer, kind, payload, maxReplySize)
 	})
+	return errors.Join(err, s.Merge(state))
+}
+
+// AcceptOffer verifies and adds an update from anybody. It returns transport.ErrBusy above offerRate.
+func (s *Store) AcceptOffer(update []byte) error {
+	if !s.offerLimit.Allow() {
+		return transport.ErrBusy
+	}
+	state, _ := s.GetState()
+	state, err := state.Apply(update)
 	return errors.Join(err, s.Merge(state))
 }
 

@@ -28,7 +28,7 @@ const (
 	pullTimeout = 5 * time.Second
 )
 
-// gossip spreads the chain among the members of one epoch. Until a link ends that epoch, it only tells its producers that it has started.
+// gossip spreads the chain among the members of one epoch. Until a link ends that epoch, it only spreads which epoch has started.
 type gossip struct {
 	runtime  *service.Runtime
 	noticed  chan struct{}
@@ -62,8 +62,9 @@ func newUpdateHandler(host *service.Host) transport.RequestHandler {
 
 func (g *gossip) sendNotice(peer roster.NodeID) {
 	progress, network := g.runtime.Chain.GetProgress(), g.runtime.Network
-	// Storage nodes and relays learn the start of their epoch from its certificates. A new producer has no other source.
-	isStartNeeded := peer.Role == roster.RoleProducer && network.FirstHeight > 0 && progress.StartedEpoch == network.Epoch
+	// Storage nodes and relays learn the start of their own epoch from its certificates. A new producer has no other
+	// source, and a new member of any role may have got its link without the start of the previous epoch.
+	isStartNeeded := progress.StartedEpoch > g.runtime.Host.Network.Epoch && (peer.Role == roster.RoleProducer || progress.StartedEpoch < network.Epoch)
 	if (progress.LatestEpoch > network.Epoch || isStartNeeded) && g.runtime.Mesh.IsConnected(peer) {
 		g.runtime.Mesh.Send(peer, kindNotice, transport.PriorityBatched, progress.Encode())
 	}

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -22,9 +23,11 @@ const (
 
 	// A server polls while no peer would notify it: at pollInterval, or at retiredPollInterval once a later epoch has started without it.
 	pollInterval, retiredPollInterval = 2 * time.Second, 30 * time.Second
+	// The delay between two offers doubles within these limits while they find no member that lacks a link.
+	minOfferDelay, maxOfferDelay = 250 * time.Millisecond, 30 * time.Second
 )
 
-// servePort answers anybody's requests for links and identity keys, and passes proposals to the latest epoch.
+// servePort answers anybody's requests for links and identity keys, takes offered links, and passes proposals to the latest epoch.
 func (s *Supervisor) servePort() {
 	s.host.Port.HandleRequest(chainsync.KindGetUpdate, chainsync.ProgressSize, newUpdateHandler(s.host))
 	identityKeys := []ed25519.PublicKey{s.host.Key.IdentityKey()}
@@ -32,6 +35,10 @@ func (s *Supervisor) servePort() {
 		identityKeys = append(identityKeys, key.IdentityKey())
 	}
 	chainsync.ServeKeys(s.host.Port, identityKeys)
+	s.host.Port.HandleRequest(chainsync.KindOffer, chainsync.MaxOfferSize, func(_ context.Context, _ roster.NodeID, payload []byte) ([]byte, error) {
+		err := s.host.Chain.AcceptOffer(payload)
+		return s.host.Chain.GetProgress().Encode(), err
+	})
 	limiter := rate.NewLimiter(publishRate, publishRate)
 	s.host.Port.HandleRequest(chainsync.KindPublish, chainsync.MaxPublishSize, func(ctx context.Context, _ roster.NodeID, payload []byte) ([]byte, error) {
 		if !limiter.Allow() {
@@ -72,6 +79,39 @@ func (s *Supervisor) pollChain(ctx context.Context) {
 		}
 		if isLeaving := status.Membership == MembershipRetiring || status.Membership == MembershipRetired; isLeaving && status.StartedEpoch == status.LatestEpoch {
 			delay = retiredPollInterval
+		}
+	}
+}
+
+// offerChain gives the links to random members of the latest epoch to which this server is not connected in it.
+//
+// Invariant: a member gets its link while any server that has it runs. Polls alone need an address that the member knows already.
+func (s *Supervisor) offerChain(ctx context.Context) {
+	var offers sync.WaitGroup
+	defer offers.Wait()
+	isNeeded := make(chan struct{}, 1)
+	for delay := minOfferDelay; ; {
+		state, changed := s.host.Chain.GetState()
+		var due <-chan time.Time
+		if state.Chain.Latest() != state.Chain.Root() {
+			due = time.After(delay/2 + rand.N(delay))
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+			delay = minOfferDelay
+		case <-isNeeded:
+			delay = minOfferDelay
+		case <-due:
+			delay = min(2*delay, maxOfferDelay)
+			if members := s.GetStatus().listUnconnected(state.Chain.Latest()); len(members) > 0 {
+				offers.Go(func() { // A member that does not answer delays no other.
+					if state.Offer(ctx, s.host.Dial, members[rand.N(len(members))].Address) {
+						timing.SendSignal(isNeeded)
+					}
+				})
+			}
 		}
 	}
 }

@@ -56,6 +56,18 @@ func (s Status) isConnected() bool {
 	return latest.Network.CountNodes(roster.RoleStorage, latest.Mesh.IsConnected) > latest.Network.StorageFaultCount()
 }
 
+// listUnconnected returns the other members of network to which the server is not connected in that epoch.
+func (s Status) listUnconnected(network *roster.Network) (members []roster.Member) {
+	index := slices.Index(s.RunningEpochs, network.Epoch)
+	for _, node := range network.ListNodes(roster.RoleProducer, roster.RoleStorage, roster.RoleRelay) {
+		if index < 0 || node != s.runtimes[index].Self && !s.runtimes[index].Mesh.IsConnected(node) {
+			member, _ := network.GetMember(node)
+			members = append(members, member)
+		}
+	}
+	return members
+}
+
 // publishStatus also selects the Runtime that answers the health routes.
 func (s *Supervisor) publishStatus() {
 	state, _ := s.host.Chain.GetState()

@@ -87,6 +87,7 @@ func (s *Supervisor) Run(ctx context.Context) error {
 	polls := taskgroup.New()
 	defer polls.Close()
 	polls.Go(func() { s.pollChain(polls.Context()) })
+	polls.Go(func() { s.offerChain(polls.Context()) })
 	errorLog := rate.Sometimes{Interval: time.Minute}
 	for {
 		chain, changed := s.host.Chain.Get()

@@ -58,10 +58,12 @@ func Publish(ctx context.Context, dial transport.DialFunc, chain *epoch.Chain, p
 		} else if transport.HasCode(err, CodeInvalidProposal) {
 			refusals[address] = true
 		}
-		if link := waitForLink(ctx, dial, chain, waitDuration); link != nil && link.Proposal.Hash() != proposal.Hash() {
+		fetched := waitForLink(ctx, dial, chain, waitDuration)
+		if links := fetched.Chain.ListLinks(outgoing.Epoch); len(links) > 0 && links[0].Proposal.Hash() != proposal.Hash() {
 			return nil, fmt.Errorf("%w: another proposal leads from epoch %d", epoch.ErrConflict, outgoing.Epoch)
-		} else if link != nil {
-			return link, nil
+		} else if len(links) > 0 {
+			fetched.announce(ctx, dial, outgoing)
+			return links[0], nil
 		}
 		if len(refusals) > outgoing.StorageFaultCount() {
 			return nil, fmt.Errorf("%d of %d storage nodes refuse the proposal: %w", len(refusals), len(addresses), err)
@@ -75,15 +77,12 @@ func Publish(ctx context.Context, dial transport.DialFunc, chain *epoch.Chain, p
 
 var errEndorsed = errors.New("the storage nodes have endorsed the proposal, and continue by themselves")
 
-// waitForLink returns the link that follows chain, or nil. It asks at least once.
-func waitForLink(ctx context.Context, dial transport.DialFunc, chain *epoch.Chain, duration time.Duration) *epoch.Link {
+// waitForLink returns a State that extends chain, unless duration passes first. It asks at least once.
+func waitForLink(ctx context.Context, dial transport.DialFunc, chain *epoch.Chain, duration time.Duration) State {
 	for deadline := time.Now().Add(duration); ; {
 		fetched, _ := State{Chain: chain}.Fetch(ctx, dial, 1)
-		if links := fetched.Chain.ListLinks(chain.Latest().Epoch); len(links) > 0 {
-			return links[0]
-		}
-		if !time.Now().Before(deadline) || !timing.Sleep(ctx, linkPollInterval) {
-			return nil
+		if fetched.Chain != chain || !time.Now().Before(deadline) || !timing.Sleep(ctx, linkPollInterval) {
+			return fetched
 		}
 	}
 }

@@ -75,16 +75,20 @@ func (s State) ServeUpdate(payload []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	return s.encodeUpdateAfter(known), nil
+}
+
+func (s State) encodeUpdateAfter(known Progress) []byte {
 	links, size := s.Chain.ListLinks(known.LatestEpoch), 0
 	for index, link := range links {
 		if size += len(link.Encode()); size > epoch.MaxLinkSize || index == maxUpdateLinkCount {
-			return EncodeUpdate(links[:index], Start{}), nil
+			return EncodeUpdate(links[:index], Start{})
 		}
 	}
 	if s.GetProgress().StartedEpoch <= known.StartedEpoch {
-		return EncodeUpdate(links, Start{}), nil
+		return EncodeUpdate(links, Start{})
 	}
-	return EncodeUpdate(links, s.Start), nil
+	return EncodeUpdate(links, s.Start)
 }
 
 // EncodeUpdate returns the input of State.Apply.

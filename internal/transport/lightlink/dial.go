@@ -185,13 +185,14 @@ func (d *Dialer) decodeRefusal(answer []byte) error {
 	var refusal error
 	switch reader.ReadUint8() {
 	case statusNetworkMismatch:
-		if err := d.preamble.digest.Compare(roster.ReadDigest(reader), "the relay"); err != nil {
-			refusal = &MismatchError{err}
+		digest := roster.ReadDigest(reader)
+		if err := d.preamble.digest.Compare(digest, "the relay"); err != nil {
+			refusal = &MismatchError{Cause: err, RelayEpoch: digest.GetEpoch()}
 		}
 	case statusInvalidHello:
-		refusal = &MismatchError{errors.New("the relay has another link key than the network file")}
+		refusal = &MismatchError{Cause: errors.New("the relay has another link key than the network file")}
 	case statusNoEpoch:
-		refusal = &MismatchError{errors.New("the relay serves no epoch: it is retired, or not ready")}
+		refusal = &MismatchError{Cause: errors.New("the relay serves no epoch: it is retired, or not ready")}
 	case statusBusy:
 		refusal = &BusyError{min(time.Duration(reader.ReadUint8())*time.Second, maxRetryDelay)}
 	case statusVersionMismatch:

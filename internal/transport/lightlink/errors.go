@@ -27,6 +27,8 @@ func (e *BusyError) Error() string { return fmt.Sprintf("the relay is busy for %
 type MismatchError struct {
 	// Cause names the difference. It wraps roster.ErrMismatch if the network files differ.
 	Cause error
+	// RelayEpoch is the newest epoch that the relay serves, or 0 if it has not named one.
+	RelayEpoch uint32
 }
 
 func (e *MismatchError) Error() string { return e.Cause.Error() }
@@ -42,7 +44,7 @@ func newVersionError(relayVersion uint8) error {
 	case relayVersion < protocolVersion:
 		cause = errors.New("the relay has an older light link version")
 	}
-	return &MismatchError{fmt.Errorf("%w than this node's version %d", cause, protocolVersion)}
+	return &MismatchError{Cause: fmt.Errorf("%w than this node's version %d", cause, protocolVersion)}
 }
 
 // newerRelays is the set of relays that have reported a newer link version since the last connection.

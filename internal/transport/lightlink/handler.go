@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/flynn/noise"
@@ -32,11 +33,17 @@ type HandlerOptions struct {
 	SendsGreeting bool
 	// ListLinks, if set, returns the encoded links that follow afterEpoch, in order. The handler does not modify them.
 	ListLinks func(afterEpoch uint32) [][]byte
+	// AcceptLink, if set, verifies and adds an encoded link that a light node offers. It must not retain it.
+	AcceptLink func(encoded []byte) error
 }
+
+// maxOfferCount bounds the offered links that a Handler reads at once.
+const maxOfferCount = 4
 
 // Handler is a relay's endpoint for light nodes. It serves any number of epochs, and the digest in a hello selects one.
 type Handler struct {
-	options HandlerOptions
+	options    HandlerOptions
+	offerCount atomic.Int32
 
 	mutex     sync.RWMutex
 	endpoints []*endpoint // In ascending order of epoch.
@@ -142,8 +149,32 @@ func (h *Handler) serveLinks(writer http.ResponseWriter, request *http.Request, 
 	sendMessages(writer, request, slices.Concat(links[:min(len(links), MaxLinkCount)], [][]byte{nil})...)
 }
 
+// serveOffer reads one link, and answers with an empty message if it is valid.
+func (h *Handler) serveOffer(writer http.ResponseWriter, request *http.Request) {
+	defer h.offerCount.Add(-1)
+	if h.offerCount.Add(1) > maxOfferCount || h.options.AcceptLink == nil {
+		http.Error(writer, "the relay is busy", http.StatusServiceUnavailable)
+		return
+	}
+	socket, response, err := acceptSocket(writer, request)
+	if err != nil {
+		return
+	}
+	defer socket.close()
+	defer time.AfterFunc(linksTimeout, socket.close).Stop()
+	var received messageBuffer
+	defer received.release()
+	if _, err = socket.stream.Write(response); err == nil && socket.readMessage(&received, MaxDownlinkSize) == nil && h.options.AcceptLink(received.data) == nil {
+		_ = socket.writeMessage(make([]byte, maxHeaderSize)) // Without it, the light node only stops offering.
+	}
+}
+
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	query := request.URL.Query()
+	if query.Has(offerParameter) {
+		h.serveOffer(writer, request)
+		return
+	}
 	if query.Has(linksParameter) {
 		h.serveLinks(writer, request, query.Get(linksParameter))
 		return

@@ -26,6 +26,8 @@ const (
 	standbyParameter = "standby"
 	// linksParameter replaces the hello in a request for the links that follow an epoch.
 	linksParameter = "links_after"
+	// offerParameter replaces the hello if the light node sends a link.
+	offerParameter = "offer_link"
 )
 
 // The first byte of the relay's answer is a status.

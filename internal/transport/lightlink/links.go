@@ -43,3 +43,24 @@ func (d *Dialer) FetchLinks(ctx context.Context, relayIndex int, afterEpoch uint
 	}
 	return nil
 }
+
+// OfferLink sends an encoded link to relay relayIndex, and returns nil if the relay then has it.
+func (d *Dialer) OfferLink(ctx context.Context, relayIndex int, encoded []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, linksTimeout)
+	defer cancel()
+	socket, err := d.dialSocket(ctx, &d.network.Relays[relayIndex], url.Values{offerParameter: {"1"}})
+	if err != nil {
+		return fmt.Errorf("connect to relay %d: %w", relayIndex, err)
+	}
+	defer socket.close()
+	defer context.AfterFunc(ctx, socket.close)()
+	var received messageBuffer
+	defer received.release()
+	if err = socket.writeMessage(append(make([]byte, maxHeaderSize), encoded...)); err == nil {
+		err = socket.readMessage(&received, 0)
+	}
+	if err != nil {
+		return fmt.Errorf("offer a link to relay %d: %w", relayIndex, err)
+	}
+	return nil
+}
