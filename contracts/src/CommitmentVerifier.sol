@@ -39,6 +39,8 @@ contract CommitmentVerifier {
         address roster;
         /// The first height of the next epoch, or 0 for the latest one.
         uint64 endHeight;
+        /// The time from which `isClosed` holds, or 0 for the latest epoch.
+        uint32 closeTime;
     }
 
     /// The type and layer bytes of a commitment. Its version follows.
@@ -52,6 +54,9 @@ contract CommitmentVerifier {
     uint256 private constant PROPOSAL_SIZE = 165;
     uint256 private constant FIRST_HEIGHT_OFFSET = 263;
     uint256 private constant CERTIFICATE_OFFSET = 273;
+
+    /// It exceeds the longest notice of a link that has a working successor, 3 hours, plus a batcher's delay of 12 hours.
+    uint256 public constant CLOSE_DELAY = 1 days;
 
     /// These four identify all that this contract trusts. Compare them with the output of `dasnet network export-roster`.
     bytes32 public immutable rosterHash;
@@ -112,10 +117,18 @@ contract CommitmentVerifier {
         Roster memory next = Roster(0, 0, storageCount, relayCount, keyTables, address(0));
         (next.linkHash, next.firstHeight) = verifyLink(summary, verifyApproval(summary, threshold, administratorKeys));
         epochs[latestEpoch].endHeight = next.firstHeight;
+        epochs[latestEpoch].closeTime = uint32(block.timestamp + CLOSE_DELAY);
         latestEpoch += 1;
         epochs[latestEpoch].roster = next.deploy(bytes32(summary[69:]), networkId, latestEpoch);
         latestAdministratorsHash = bytes32(summary[101:]);
         emit LinkAccepted(latestEpoch, next.linkHash, next.firstHeight);
+    }
+
+    /// Reports whether a commitment of `epoch_` that is first seen now must be refused, because retired keys may have made it.
+    /// `verifyCommitment` does not apply this, so that a commitment that was posted in time stays valid.
+    function isClosed(uint32 epoch_) external view returns (bool) {
+        uint32 closeTime = epochs[epoch_].closeTime;
+        return closeTime != 0 && block.timestamp >= closeTime;
     }
 
     /// Returns the roster of a known epoch.

@@ -68,6 +68,13 @@ func TestContractVerifiesEachCommitmentUnderItsEpoch(t *testing.T) {
 			f.requireHeight(epochs, 2, 99, false)
 			f.requireHeight(epochs, 2, 200, false)
 			f.requireHeight(epochs, 3, 199, false)
+
+			// A day after its link, an epoch's keys add nothing to the inbox, and its commitments stay valid.
+			requireNoError(t, f.callMethod(new(any), "evm_increaseTime", 24*60*60))
+			requireNoError(t, f.callMethod(new(any), "evm_mine"))
+			f.submitCommitment(batcherAddress, f.requireHeight(epochs, 1, 50, true), "EpochClosed(uint32)")
+			f.submitCommitment(batcherAddress, f.requireHeight(epochs, 2, 150, true), "EpochClosed(uint32)")
+			f.submitCommitment(batcherAddress, f.requireHeight(epochs, 3, 250, true), "")
 		})
 	}
 }
