@@ -33,25 +33,54 @@ import (
 var (
 	modelScript      = flag.String("model.script", "", "phases of TestModelOfSeparateMachines, such as 8,burst,2,kill,4; it is skipped without them")
 	modelRelayCount  = flag.Int("model.relays", 64, "number of relays in the model")
-	modelLightCount  = flag.Int("model.light", 2500, "number of light nodes that represent 50,000")
+	modelLightCount  = flag.Int("model.light", 2500, "number of light nodes that represent 50,000, or 780 per relay at the large load")
+	modelIsLarge     = flag.Bool("model.large", false, "model the large load: 32 MiB every 2 s, four cores, 1 Gbit/s, three regions, and faults of a quarter of the relays")
+	modelLossRate    = flag.Float64("model.loss", 0, "probability that a relay's write is retransmitted")
 	modelCostFactor  = flag.Float64("model.cost", 1, "factor of all machines' costs")
 	modelHasOutliers = flag.Bool("model.outliers", false, "make the slowest machines three times as slow as the median")
 	modelFaultDelay  = flag.Duration("model.delay", 300*time.Millisecond, "time from a block's submission to a kill or a partition")
 )
 
 const (
-	referenceLightCount, referenceBlockSize = 50_000, 8 << 20
-	modelInterval                           = 4 * time.Second
-	rowDuration, partitionVoteDelay         = 300 * time.Millisecond, 1400 * time.Millisecond
+	rowDuration, partitionVoteDelay = 300 * time.Millisecond, 1400 * time.Millisecond
 	// speedDeviation is the standard deviation of the logarithm of the machines' speeds.
 	speedDeviation = 0.27
 	// One machine in outlierRatio, from the slowest, is slower by a further outlierFactor.
 	outlierRatio, outlierFactor = 40, 1.5
 )
 
-// model is the reference load on one-core relays, in simulated time. Few light nodes and small blocks represent it.
+// modelLoad describes the real network that a model represents.
+type modelLoad struct {
+	lightCount, blockSize, coreCount int
+	interval                         time.Duration
+	// One relay in failureRatio fails.
+	failureRatio   int
+	bytesPerSecond float64
+	// regionDelays holds the one-way delays between regions, and lightDelay that of a light node's own link.
+	regionDelays [][]time.Duration
+	lightDelay   time.Duration
+}
+
+func getModelLoad() modelLoad {
+	if !*modelIsLarge {
+		return modelLoad{lightCount: 50_000, blockSize: 8 << 20, coreCount: 1, interval: 4 * time.Second, failureRatio: 3, regionDelays: [][]time.Duration{{0}}}
+	}
+	const ms = time.Millisecond
+	return modelLoad{
+		lightCount: 780 * *modelRelayCount, blockSize: 32 << 20, coreCount: 4, interval: 2 * time.Second, failureRatio: 4, bytesPerSecond: 120e6,
+		regionDelays: [][]time.Duration{{0, 45 * ms, 72 * ms}, {45 * ms, 0, 120 * ms}, {72 * ms, 120 * ms, 0}}, lightDelay: 30 * ms,
+	}
+}
+
+func (l modelLoad) newMachine(index int, delay time.Duration) *relaytest.Machine {
+	region := index % len(l.regionDelays)
+	return &relaytest.Machine{Delay: delay, Region: region, RegionDelays: l.regionDelays[region]}
+}
+
+// model is a modelLoad in simulated time. Few light nodes and small blocks represent it.
 type model struct {
 	*storagetest.Cluster
+	load              modelLoad
 	t                 *testing.T
 	relays            []*relay.Relay
 	storage, machines []*relaytest.Machine
@@ -75,6 +104,7 @@ func TestModelOfSeparateMachines(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) })
 		m := &model{Cluster: storagetest.NewSizedCluster(t, 6, *modelRelayCount), t: t, latencies: map[uint64][]time.Duration{}, eventCounts: map[string]int{}}
+		m.load = getModelLoad()
 		m.startNodes()
 		ctx, cancel := context.WithCancel(t.Context())
 		var reporter sync.WaitGroup
@@ -92,25 +122,29 @@ func TestModelOfSeparateMachines(t *testing.T) {
 }
 
 func (m *model) startNodes() {
-	weight := float64(referenceLightCount) / float64(*modelLightCount)
-	m.blockSize = 1 << int(math.Log2(referenceBlockSize/weight))
+	weight := float64(m.load.lightCount) / float64(*modelLightCount)
+	m.blockSize = 1 << int(math.Log2(float64(m.load.blockSize)/weight))
 	getReplySize := func(blockSize int) float64 {
 		geometry, _, err := square.ExtendCells(make([]byte, blockSize))
 		m.RequireNoError(err)
 		return float64(onion.GetExitReplySize(geometry))
 	}
-	byteFactor := weight * getReplySize(referenceBlockSize) / getReplySize(m.blockSize)
+	byteFactor := weight * getReplySize(m.load.blockSize) / getReplySize(m.blockSize)
+	if *modelIsLarge { // The rows take their real share of the link.
+		m.blockSize = int(float64(m.load.blockSize) / byteFactor)
+		byteFactor = weight * getReplySize(m.load.blockSize) / getReplySize(m.blockSize)
+	}
 	machines := map[roster.NodeID]*relaytest.Machine{}
 	for _, node := range m.ListNodes() {
-		machines[node] = &relaytest.Machine{Delay: 60 * time.Millisecond}
+		machines[node] = m.load.newMachine(node.Index, 60*time.Millisecond)
 	}
 	m.Hub.NewPipe = func(source, target roster.NodeID) (net.Conn, net.Conn) {
 		return relaytest.NewPipe(machines[source], machines[target], relaytest.PipeScale{WriteFactor: 1, ByteFactor: byteFactor, HasBlockingWrites: true})
 	}
-	lightScale, lightMachine := relaytest.PipeScale{WriteFactor: weight, ByteFactor: byteFactor, RequestByteCost: 300 * time.Nanosecond}, &relaytest.Machine{}
-	dialers := map[string]func() (net.Conn, error){}
+	lightScale := relaytest.PipeScale{WriteFactor: weight, ByteFactor: byteFactor, RequestByteCost: 300 * time.Nanosecond}
+	dialers := map[string]func(*relaytest.Machine) (net.Conn, error){}
 	for _, node := range m.Relays {
-		machines[node].Delay = time.Millisecond
+		machines[node].Delay, machines[node].LossRate = time.Millisecond, *modelLossRate
 	}
 	for _, node := range m.Storage {
 		m.storage = append(m.storage, machines[node])
@@ -120,7 +154,7 @@ func (m *model) startNodes() {
 		listener, machine := transporttest.NewListener(), machines[node]
 		lightURL, err := url.Parse(m.Network.Relays[node.Index].LightURL)
 		m.RequireNoError(err)
-		dialers[lightURL.Host] = func() (net.Conn, error) {
+		dialers[lightURL.Host] = func(lightMachine *relaytest.Machine) (net.Conn, error) {
 			client, server := relaytest.NewPipe(lightMachine, machine, lightScale)
 			return listener.Connect(lightURL.Host, client, server)
 		}
@@ -139,9 +173,10 @@ func (m *model) startNodes() {
 	m.WaitUntilReady(m.Network.ListNodes(roster.RoleStorage, roster.RoleRelay)...)
 	network := m.Network.WithSharedSignatureChecks()
 	for index := range *modelLightCount {
+		lightMachine := m.load.newMachine(index, m.load.lightDelay)
 		node, err := light.Start(light.Config{
 			Network: network, Logger: slog.New(eventCounter{m}), OnVerdict: m.recordVerdict,
-			Dial: func(_ context.Context, _, address string) (net.Conn, error) { return dialers[address]() },
+			Dial: func(_ context.Context, _, address string) (net.Conn, error) { return dialers[address](lightMachine) },
 		})
 		m.RequireNoError(err)
 		m.t.Cleanup(node.Close)
@@ -149,7 +184,7 @@ func (m *model) startNodes() {
 			time.Sleep(90 * time.Millisecond)
 		}
 	}
-	time.Sleep(12*time.Second + rand.N(modelInterval).Truncate(time.Millisecond))
+	time.Sleep(12*time.Second + rand.N(m.load.interval).Truncate(time.Millisecond))
 	random := rand.New(rand.NewPCG(1, 2))
 	for rank, index := range random.Perm(len(m.machines)) {
 		quantile := math.Sqrt2 * math.Erfinv(2*(float64(rank)+0.5)/float64(len(m.machines))-1)
@@ -157,13 +192,19 @@ func (m *model) startNodes() {
 		if *modelHasOutliers && len(m.machines)-rank <= (len(m.machines)+outlierRatio/2)/outlierRatio {
 			costFactor *= outlierFactor
 		}
-		m.machines[index].SetCostFactor(costFactor)
+		m.machines[index].SetCostFactor(costFactor / float64(m.load.coreCount))
+		m.machines[index].SetLinkRate(m.load.bytesPerSecond)
 	}
-	m.failing, m.startedAt = random.Perm(len(m.machines))[:len(m.machines)/3], time.Now()
+	m.failing, m.startedAt = random.Perm(len(m.machines))[:len(m.machines)/m.load.failureRatio], time.Now()
 }
 
 // runPhase takes a number of blocks, "idle", "burst", or "kill", "partition" or "heal" during one block.
+// A duration, such as "1s", sets the interval of the following blocks.
 func (m *model) runPhase(phase string) {
+	if interval, err := time.ParseDuration(phase); err == nil {
+		m.load.interval = interval
+		return
+	}
 	applyFault := func(apply func(*relaytest.Machine)) {
 		m.submitBlock(phase)
 		if phase == "partition" {
@@ -174,17 +215,17 @@ func (m *model) runPhase(phase string) {
 		for _, index := range m.failing {
 			apply(m.machines[index])
 		}
-		time.Sleep(modelInterval - *modelFaultDelay)
+		time.Sleep(m.load.interval - *modelFaultDelay)
 	}
 	switch phase {
 	case "idle":
-		time.Sleep(2 * modelInterval)
+		time.Sleep(2 * m.load.interval)
 	case "burst":
 		for range 5 {
 			m.submitBlock(phase)
 			time.Sleep(250 * time.Millisecond)
 		}
-		time.Sleep(modelInterval)
+		time.Sleep(m.load.interval)
 	case "kill":
 		applyFault((*relaytest.Machine).Kill)
 	case "partition", "heal":
@@ -195,7 +236,7 @@ func (m *model) runPhase(phase string) {
 		m.RequireNoError(err)
 		for range blockCount {
 			m.submitBlock("")
-			time.Sleep(modelInterval)
+			time.Sleep(m.load.interval)
 		}
 	}
 }
@@ -244,23 +285,24 @@ func (m *model) hasAllVerdicts() bool {
 // reportSeconds prints the least, the median and the highest value among the relays that have not failed.
 func (m *model) reportSeconds(ctx context.Context) {
 	const period = 500 * time.Millisecond
-	busyTimes, writeCounts := make([]time.Duration, len(m.machines)), make([]int64, len(m.machines))
+	busyTimes, uplinkTimes, writeCounts := make([]time.Duration, len(m.machines)), make([]time.Duration, len(m.machines)), make([]int64, len(m.machines))
 	for time.Sleep(period - time.Microsecond); ctx.Err() == nil; time.Sleep(period) {
-		var columns [5][]int
+		var columns [6][]int
 		for index, machine := range m.machines {
-			busyTime, writeCount, monitor := machine.GetBusyTime(), machine.WriteCount.Load(), m.relays[index].GetMonitor()
+			busyTime, uplinkTime, writeCount, monitor := machine.GetBusyTime(), machine.GetUplinkTime(), machine.WriteCount.Load(), m.relays[index].GetMonitor()
 			for column, value := range []int{
-				int(100 * (busyTime - busyTimes[index]) / period), int(writeCount - writeCounts[index]), int(monitor.GetStretch()),
+				int(100 * (busyTime - busyTimes[index]) / period), int(100 * (uplinkTime - uplinkTimes[index]) / period),
+				int(writeCount - writeCounts[index]), int(monitor.GetStretch()),
 				monitor.GetTable().DownRelays.Count(), int(monitor.GetTable().Weights[index]),
 			} {
 				if !m.hasFault.Load() || !slices.Contains(m.failing, index) {
 					columns[column] = append(columns[column], value)
 				}
 			}
-			busyTimes[index], writeCounts[index] = busyTime, writeCount
+			busyTimes[index], uplinkTimes[index], writeCounts[index] = busyTime, uplinkTime, writeCount
 		}
 		line := fmt.Sprintf("%5.1f", time.Since(m.startedAt).Seconds())
-		for column, name := range []string{"busy", "writes", "stretch", "down", "weight"} {
+		for column, name := range []string{"busy", "uplink", "writes", "stretch", "down", "weight"} {
 			values := slices.Sorted(slices.Values(columns[column]))
 			line += fmt.Sprintf(" %s %d/%d/%d", name, values[0], values[len(values)/2], values[len(values)-1])
 		}

@@ -2,6 +2,7 @@ package relaytest
 
 import (
 	"io"
+	"math/rand/v2"
 	"net"
 	"os"
 	"sync"
@@ -15,14 +16,19 @@ import (
 const (
 	packetCost, sentMiBCost, receivedMiBCost = 130 * time.Microsecond, 7 * time.Millisecond, 11 * time.Millisecond
 	maxPacketSize, socketBufferSize          = 60_000, 2 << 20
+	minRetransmissionTimeout                 = 200 * time.Millisecond
 	// resolution aligns all wake-ups, so that simulated time advances in few steps.
 	resolution = time.Millisecond
 )
 
-// Machine models one core in simulated time. Its pipes charge it for each packet and byte, in the order of their calls.
+// Machine models one core and one link in simulated time. Its pipes charge both for each packet and byte, in the order of their calls.
 type Machine struct {
-	// Delay is the one-way delay of its pipes.
-	Delay time.Duration
+	// Delay is the one-way delay of its pipes. RegionDelays, which may be nil, adds to it by the Region of the receiver.
+	Delay        time.Duration
+	RegionDelays []time.Duration
+	Region       int
+	// LossRate is the probability that a write, or its retransmission, stalls its pipe.
+	LossRate float64
 	// WriteCount counts the writes of its pipes.
 	WriteCount atomic.Int64
 
@@ -32,6 +38,7 @@ type Machine struct {
 	busyUntil           time.Time
 	busyTime            time.Duration
 	isKilled, isBlocked bool
+	uplink, downlink    link
 	ends                map[*pipeEnd]struct{}
 }
 
@@ -40,6 +47,56 @@ func (m *Machine) SetCostFactor(costFactor float64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.costFactor = costFactor
+}
+
+// link is one direction of a machine's link. Its zero value has no limit.
+type link struct {
+	bytesPerSecond float64
+	busyUntil      time.Time
+	busyTime       time.Duration
+}
+
+// SetLinkRate limits each direction of the link.
+func (m *Machine) SetLinkRate(bytesPerSecond float64) {
+	m.update(func() { m.uplink.bytesPerSecond, m.downlink.bytesPerSecond = bytesPerSecond, bytesPerSecond })
+}
+
+// GetUplinkTime returns the time that all writes so far take on the link.
+func (m *Machine) GetUplinkTime() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.uplink.busyTime - max(time.Until(m.uplink.busyUntil), 0)
+}
+
+func (m *Machine) queueTransfer(l *link, realSize float64) (doneAt time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if l.bytesPerSecond == 0 {
+		return time.Time{}
+	}
+	duration := time.Duration(realSize / l.bytesPerSecond * float64(time.Second))
+	l.busyUntil, l.busyTime = selectLater(l.busyUntil, time.Now()).Add(duration), l.busyTime+duration
+	return l.busyUntil.Truncate(resolution)
+}
+
+func selectLater(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return b
+	}
+	return a
+}
+
+func (m *Machine) getDelay(receiver *Machine) time.Duration {
+	if m.RegionDelays == nil {
+		return m.Delay + receiver.Delay
+	}
+	oneWay := m.Delay + receiver.Delay + m.RegionDelays[receiver.Region]
+	delay := oneWay
+	// The first retransmission takes a round trip, and the others a timeout that doubles.
+	for stall, timeout := 2*oneWay, 2*oneWay+minRetransmissionTimeout; rand.Float64() < m.LossRate; stall, timeout = timeout, 2*timeout {
+		delay += stall
+	}
+	return delay
 }
 
 // GetBusyTime returns the sum of all costs so far.
@@ -93,11 +150,8 @@ func (m *Machine) getBlocked() bool {
 func (m *Machine) queueWork(cost time.Duration) (doneAt time.Time) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if now := time.Now(); m.busyUntil.Before(now) {
-		m.busyUntil = now
-	}
 	cost = time.Duration(float64(cost) * m.costFactor)
-	m.busyUntil, m.busyTime = m.busyUntil.Add(cost), m.busyTime+cost
+	m.busyUntil, m.busyTime = selectLater(m.busyUntil, time.Now()).Add(cost), m.busyTime+cost
 	return m.busyUntil.Truncate(resolution)
 }
 
@@ -194,7 +248,7 @@ func (e *pipeEnd) readAvailable(buffer []byte) (count int, wakeAt time.Time, err
 	if first := &e.received[0]; !first.isCharged && !first.arrivesAt.After(now) {
 		for index := range e.received {
 			if next := &e.received[index]; !next.arrivesAt.After(now) {
-				next.arrivesAt, next.isCharged = e.machine.queueWork(e.scale.computeCost(len(next.data), receivedMiBCost+e.receivedMiBCost)), true
+				next.arrivesAt, next.isCharged = e.chargeSegment(len(next.data), &e.machine.downlink, receivedMiBCost+e.receivedMiBCost), true
 			}
 		}
 	}
@@ -211,6 +265,10 @@ func (e *pipeEnd) readAvailable(buffer []byte) (count int, wakeAt time.Time, err
 	return count, wakeAt, nil
 }
 
+func (e *pipeEnd) chargeSegment(size int, direction *link, mibCost time.Duration) (doneAt time.Time) {
+	return selectLater(e.machine.queueWork(e.scale.computeCost(size, mibCost)), e.machine.queueTransfer(direction, float64(size)*e.scale.ByteFactor))
+}
+
 func (e *pipeEnd) Write(data []byte) (int, error) {
 	for e.scale.HasBlockingWrites && e.peer.isFull() && !e.isClosed.Load() && !e.peer.isClosed.Load() {
 		<-e.isWritable
@@ -218,10 +276,10 @@ func (e *pipeEnd) Write(data []byte) (int, error) {
 	if e.isClosed.Load() {
 		return 0, net.ErrClosed
 	}
-	sentAt := e.machine.queueWork(e.scale.computeCost(len(data), sentMiBCost))
+	sentAt := e.chargeSegment(len(data), &e.machine.uplink, sentMiBCost)
 	e.machine.WriteCount.Add(1)
 	e.peer.mutex.Lock()
-	e.peer.received = append(e.peer.received, segment{data: append([]byte(nil), data...), arrivesAt: sentAt.Add(e.machine.Delay + e.peer.machine.Delay)})
+	e.peer.received = append(e.peer.received, segment{data: append([]byte(nil), data...), arrivesAt: sentAt.Add(e.machine.getDelay(e.peer.machine))})
 	e.peer.receivedSize += len(data)
 	e.peer.mutex.Unlock()
 	timing.SendSignal(e.peer.isReadable)
