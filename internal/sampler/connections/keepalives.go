@@ -17,6 +17,8 @@ const (
 	// Keepalives leave pollPhase after a multiple of pollResolution on the wall clock, so that one wake-up of a relay
 	// serves the polls of many nodes, between its ticks. pollResolution divides PollInterval.
 	pollResolution, pollPhase = 500 * time.Millisecond, 250 * time.Millisecond
+	// silenceTimeout without any message after a poll, the next keepalive leaves early, by up to maxEarlyCount intervals.
+	silenceTimeout, maxEarlyCount = time.Second, 6
 	// maxHalvingCount bounds the polls that failing standbys can cause.
 	maxHalvingCount = 2
 )
@@ -85,11 +87,29 @@ func (t *Table) PollAll() {
 
 // PollNextStandby sends the next keepalive now, unless the last one was early too. It does not raise the rate.
 func (t *Table) PollNextStandby() {
-	interval := t.getPollInterval()
-	if t.pollAt.Sub(t.Now) > interval {
-		return
+	if t.pollAt.Sub(t.Now) <= t.getPollInterval() {
+		t.sendNextKeepalive()
 	}
-	t.pollAt = t.alignPoll(step.SelectLater(t.pollAt, t.Now).Add(interval))
+}
+
+// findSilenceTime returns when the next keepalive leaves early because no relay has been heard since the last one, or zero.
+// The standbys that would report the entry may have failed with it. The later keepalives wait as much longer, so the rate stays constant.
+func (t *Table) findSilenceTime() time.Time {
+	var heardAt, askedAt time.Time
+	hasUnaskedStandby := false
+	for _, c := range t.connections {
+		if heardAt = step.SelectLater(heardAt, c.heardAt); t.IsStandby(c) {
+			askedAt, hasUnaskedStandby = step.SelectLater(askedAt, c.askedAt), hasUnaskedStandby || c.askedAt.IsZero()
+		}
+	}
+	if !askedAt.After(heardAt) || !hasUnaskedStandby {
+		return time.Time{}
+	}
+	return step.SelectLater(askedAt.Add(silenceTimeout+t.GetReadDelay()), t.pollAt.Add(-maxEarlyCount*t.getPollInterval()))
+}
+
+func (t *Table) sendNextKeepalive() {
+	t.pollAt = t.alignPoll(step.SelectLater(t.pollAt, t.Now).Add(t.getPollInterval()))
 	var next *Connection
 	for _, c := range t.connections {
 		if t.IsStandby(c) && c.askedAt.IsZero() && (next == nil || c.polledAt.Before(next.polledAt)) {
@@ -106,8 +126,8 @@ func (t *Table) PollNextStandby() {
 func (t *Table) SendKeepalives() {
 	isIdle, interval := t.HasPassed(t.idleAt), t.getKeepaliveInterval()
 	isRotating := !isIdle && t.HasEntry()
-	if isRotating && t.HasPassed(t.pollAt) {
-		t.PollNextStandby()
+	if isRotating && t.HasPassed(step.SelectEarlier(t.pollAt, t.findSilenceTime())) {
+		t.sendNextKeepalive()
 	}
 	isDue := func(c *Connection) bool { return c.isOpen && t.HasPassed(c.polledAt.Add(interval)) }
 	areAllDue := isIdle && slices.ContainsFunc(t.connections, isDue)
@@ -126,7 +146,7 @@ func (t *Table) SendKeepalives() {
 		}
 	}
 	if isRotating {
-		t.keepaliveAt = step.SelectEarlier(t.keepaliveAt, t.pollAt)
+		t.keepaliveAt = step.SelectEarlier(t.keepaliveAt, step.SelectEarlier(t.pollAt, t.findSilenceTime()))
 	}
 }
 
