@@ -107,7 +107,6 @@ func New(config Config) (*Sampler, error) {
 	s.failover = failover.New(environment, s.connections, s.blocks, failover.Hooks{
 		FindAnnouncedHeight: func() uint64 { return s.backlog.FindAnnouncedHeight() },
 		FindAwaitedBlock:    func() *verdict.Block { return s.circuits.FindAwaitedBlock() },
-		IsAwaitingSamples:   func() bool { return s.circuits.IsAwaitingSamples() },
 		IsCongested:         func(delayedAt time.Time) bool { return s.circuits.IsCongested(delayedAt) },
 		HandleLeave:         s.handleLeave,
 	})

@@ -1,6 +1,7 @@
 package sampler
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -23,49 +24,42 @@ func (s *simulation) setWeight(weight uint8, isSelected func(relayIndex int) boo
 	s.settleEvents()
 }
 
-func TestOpenCircuitsAndTheEntryFollowALowerWeight(t *testing.T) {
-	const nodeCount = 20
-	network, keys := newTestNetwork(t, weightedRelayCount)
-	isSlow := func(relayIndex int) bool { return relayIndex%6 == 0 }
-	countSlow := func(s *simulation) int {
-		return step.CountElements(s.listCircuits(), func(c testCircuit) bool { return c.usesRelay(isSlow) })
-	}
-	var counts [3]int
-	for seed := range byte(nodeCount) {
-		s := newSimulationOn(t, network, keys, seed)
-		s.publishBlocks(1)
-		counts[0] += countSlow(s)
-		s.setWeight(lightproto.FullWeight/2, isSlow)
-		counts[1] += countSlow(s)
-		s.opened = nil
-		if s.setWeight(lightproto.FullWeight/2, isSlow); len(s.opened) != 0 {
-			t.Errorf("seed %d: the same weights cause %d circuits, expected none", seed, len(s.opened))
-		}
-		s.setWeight(0, isSlow)
-		counts[2] += countSlow(s)
-		s.requireStatus(s.publishBlocks(1)[0], StatusAvailable)
-	}
-	if counts[1] < counts[0]/4 || counts[1] > counts[0]*7/8 || counts[2] != 0 {
-		t.Errorf("%v circuits use a slow relay at its full, half and no weight, expected about half as many, and then none", counts)
-	}
-}
-
-func TestMoveFromASlowRelayRequestsNoBlockAgain(t *testing.T) {
+func TestLowerWeightMovesNoOpenCircuit(t *testing.T) {
 	s := newSimulation(t, weightedRelayCount)
 	s.publishBlocks(1)
 	entryIndex, slow := s.getEntryIndex(), s.findCovering(0, 2)
-	s.relays[entryIndex].isLate = true
-	pending, circuits := s.publishBlock(s.newBlock(2)), slices.Clone(s.listCircuits())
 	s.opened = nil
 	s.setWeight(0, func(relayIndex int) bool { return relayIndex == slow.Exit || relayIndex == entryIndex })
-	if s.getEntryIndex() != entryIndex || len(s.listOpened(0, 2)) != 0 || len(s.listOpened(0, 3)) != 1 {
-		t.Fatalf("the node opened %v at entry %d, expected a circuit from height 3 at entry %d", s.opened, s.getEntryIndex(), entryIndex)
+	if s.requireEntry(entryIndex); len(s.opened) != 0 {
+		t.Errorf("the node opened %d circuits, expected none", len(s.opened))
 	}
-	s.relays[entryIndex].isLate = false
-	s.deliverReplies(entryIndex, pending, circuits...)
-	s.settleEvents()
-	if s.requireStatus(pending, StatusAvailable); s.getEntryIndex() == entryIndex {
-		t.Errorf("the node keeps entry %d after the verdict, expected another", entryIndex)
+}
+
+// Exits avoid the node's contacts, and middles the exit, so the expected share is that among the remaining relays.
+func TestPathsFollowTheWeights(t *testing.T) {
+	const trialCount, relayCount = 100_000, 18
+	for name, test := range map[string]struct {
+		weight, othersWeight uint8
+		// expected is the share of the observed relay as an exit, relative to the uniform one.
+		expected float64
+	}{
+		"one slow relay": {4, 16, 4.0 * 11 / 164},
+		"one colluder":   {16, 0, 1.25},
+	} {
+		s := newSimulation(t, relayCount)
+		observedIndex, exitCount, middleCount := slices.Index(s.connections.RelayRanks, relayCount-1), 0, 0
+		s.weights = slices.Repeat([]uint8{test.othersWeight}, relayCount)
+		s.weights[observedIndex] = test.weight
+		s.deliverMessage(s.getEntryIndex(), s.newHints())
+		for range trialCount {
+			path := s.circuits.DrawPath(onion.Subscription{Heights: onion.HeightRange{First: 100, Last: 131}}, true)
+			exitCount, middleCount = exitCount+step.EncodePenalties(path.Exit == observedIndex), middleCount+step.EncodePenalties(path.Middle == observedIndex)
+		}
+		exitShare := float64(exitCount*(relayCount-s.connections.TargetCount)) / trialCount
+		middleShare := float64(middleCount*(relayCount-2)) / float64(trialCount-exitCount)
+		if math.Abs(exitShare-test.expected) > 0.05 || math.Abs(middleShare-test.expected) > 0.05 {
+			t.Errorf("%s: %.2f times the uniform share of the exits and %.2f of the middles, expected %.2f", name, exitShare, middleShare, test.expected)
+		}
 	}
 }
 

@@ -123,7 +123,7 @@ func newRelay(runtime *service.Runtime, limits limits) (*Relay, error) {
 	r.evidence = evidence.NewBroadcaster(runtime, r.replica, records, r.frontend)
 	r.reportDownRelays()
 	r.monitor.OnChange(func(int, bool) { r.reportDownRelays() })
-	r.monitor.OnDismissal(r.frontend.DismissAll)
+	r.monitor.OnDismissal(r.frontend.Dismiss)
 	return r, nil
 }
 

@@ -122,8 +122,14 @@ func keepConnected(t *testing.T, clients []*rawClient) {
 
 func TestStragglerWithoutSlackKeepsItsCircuitsAndLowersItsWeight(t *testing.T) {
 	runOverloadTest(t, func(t *testing.T, c *relaytest.Cluster, network *overloadedNetwork) {
+		const subscriberCount = 40
 		slow, client := c.Relays[validPath.Exit], connectRawClient(t, c, 0)
-		go keepConnected(t, []*rawClient{client})
+		subscribers := []*rawClient{client}
+		for range subscriberCount - 1 {
+			subscribers = append(subscribers, connectStandby(t, c, slow.Index))
+			subscribers[len(subscribers)-1].sendMessages(&lightproto.Subscribe{})
+		}
+		go keepConnected(t, subscribers)
 		circuit := client.openCircuits(firstSpan, validPath)[0]
 		network.certifyBlocks(2, 0, nil)
 		network.certifyBlocks(10, 3, nil)
@@ -137,8 +143,8 @@ func TestStragglerWithoutSlackKeepsItsCircuitsAndLowersItsWeight(t *testing.T) {
 				t.Errorf("the weights are %v, expected a lower one only for %v", weights, slow)
 			}
 		}
-		if len(weights) == 0 || weights[slow.Index] > lightproto.FullWeight/2 {
-			t.Errorf("the weights are %v, expected at most half for %v", weights, slow)
+		if count := c.SumMetric("dasnet_relay_clients", slow); len(weights) == 0 || count >= subscriberCount || count < subscriberCount/4 {
+			t.Errorf("the weights are %v, and %d of %d subscribers remain, expected a lower weight and a few dismissals", weights, count, subscriberCount)
 		}
 
 		network.deliverPushes(len(network.blocks), len(network.blocks))
@@ -150,9 +156,7 @@ func TestStragglerWithoutSlackKeepsItsCircuitsAndLowersItsWeight(t *testing.T) {
 		if count := c.SumMetric(`dasnet_dropped_total{reason="reply_overdue"}`, c.Relays...); count != 0 {
 			t.Errorf("%d dummies, expected none", count)
 		}
-		network.stopDropping()
-		c.CertifyBlocks(uint64(len(network.blocks))+1, uint64(len(network.blocks))+150)
-		time.Sleep(2 * time.Minute)
+		time.Sleep(6 * time.Minute)
 		if weights := waitForMessage[*lightproto.Hints](client).Weights; len(weights) != 0 {
 			t.Errorf("the weights are %v after the overload, expected full ones", weights)
 		}

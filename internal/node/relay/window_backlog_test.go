@@ -12,6 +12,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
+	"github.com/baltra/dasnet/internal/transport/transporttest"
 )
 
 // openPathsOfAllEntries opens a circuit on every path, with one subscriber for each entry.
@@ -40,8 +41,11 @@ func runWindowTest(t *testing.T, test func(*testing.T, *relaytest.Cluster, *inte
 
 func isEntryReply(f frame) bool { return f.kind == relayproto.KindEntryReplies }
 
-func (i *interceptor) dropEntryReplies(heights ...uint64) {
-	i.dropFrames(func(f frame) bool { return isEntryReply(f) && slices.Contains(heights, i.decodeReplies(f).Height) })
+// dropExitReplies keeps a block in the window of every exit.
+func (i *interceptor) dropExitReplies(height uint64) {
+	i.dropFrames(func(f frame) bool {
+		return f.kind == relayproto.KindMiddleReplies && i.decodeReplies(f).Height == height
+	})
 }
 
 func (i *interceptor) requirePushed(t *testing.T, height uint64, isExpected bool) {
@@ -55,7 +59,7 @@ func TestVotesAndFraudProofsDoNotWaitForTheWindow(t *testing.T) {
 	runWindowTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
 		const blockCount = 5
 		client := connectRawClient(t, c, 0)
-		links.dropEntryReplies(1)
+		links.dropExitReplies(1)
 		c.CertifyBlock(1)
 		for height := uint64(2); height <= blockCount; height++ {
 			c.DisperseBlock(c.NewBlock(height, 0))
@@ -72,7 +76,7 @@ func TestVotesAndFraudProofsDoNotWaitForTheWindow(t *testing.T) {
 
 func TestBlockIsDeliveredWhileAHigherOneThatWasCertifiedEarlierWaits(t *testing.T) {
 	runWindowTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
-		links.dropEntryReplies(3)
+		links.dropExitReplies(3)
 		for _, height := range []uint64{3, 4, 1, 2} {
 			c.CertifyBlock(height)
 			time.Sleep(200 * time.Millisecond)
@@ -85,7 +89,7 @@ func TestBlockIsDeliveredWhileAHigherOneThatWasCertifiedEarlierWaits(t *testing.
 // Otherwise its push would wait for those of higher blocks, which other relays withhold until they have this push.
 func TestBlockThatIsCertifiedFarBelowTheHeadOccupiesNoSlot(t *testing.T) {
 	runWindowTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
-		links.dropEntryReplies(1)
+		links.dropExitReplies(1)
 		for _, height := range []uint64{10, 1, 11} {
 			c.CertifyBlock(height)
 			time.Sleep(200 * time.Millisecond)
@@ -98,11 +102,11 @@ func TestBlockThatIsCertifiedFarBelowTheHeadOccupiesNoSlot(t *testing.T) {
 func TestNewCircuitsDoNotKeepABlockInTheWindow(t *testing.T) {
 	runWindowTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
 		joining := connectRawClient(t, c, 0)
-		links.dropEntryReplies(1)
+		links.dropExitReplies(1)
 		c.CertifyBlock(1)
 		time.Sleep(500 * time.Millisecond)
 		pushedReplies := links.stopDropping()
-		links.dropEntryReplies(1)
+		links.dropExitReplies(1)
 		for _, path := range listAllPaths() {
 			joining.sendMessages(joining.newCircuit(path, 0, firstHeight).open)
 		}
@@ -123,14 +127,16 @@ func TestBlocksOfABacklogShareTheirWrites(t *testing.T) {
 	runWindowTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
 		client := connectRawClient(t, c, 0)
 		circuits := client.openCircuits(firstSpan, listAllPaths()[:onion.ClassCount]...)
-		links.dropEntryReplies(1)
+		links.dropExitReplies(1)
 		var blocks []storagetest.Block
 		for height := uint64(1); height <= 4; height++ {
 			blocks = append(blocks, c.CertifyBlock(height))
 		}
 		time.Sleep(200 * time.Millisecond)
 		client.writeCount.Store(0)
-		initialCount := links.countWrites(validPath.Middle, validPath.Entry)
+		initialCount := links.countWrites(validPath.Middle, validPath.Entry) + 1 // The middle has yet to forward the first block.
+		// If all pushes arrived at the same instant, a step could split the frames of their writes.
+		c.Hub.SetConditions(transporttest.Conditions{Slow: c.Relays[len(c.Relays)-1:], SlowDelay: 5 * time.Millisecond})
 		links.injectFrames(links.stopDropping()...)
 		time.Sleep(500 * time.Millisecond) // The heartbeat that follows a delivery leaves later.
 		for _, block := range blocks {
@@ -154,7 +160,7 @@ func TestBacklogBeyondTheHeldSquaresLosesNoReply(t *testing.T) {
 		openPathsOfAllEntries(t, c)
 		client := connectRawClient(t, c, 0)
 		circuit := client.openCircuits(firstSpan, validPath)[0]
-		links.dropEntryReplies(1)
+		links.dropExitReplies(1)
 		var blocks []storagetest.Block
 		for height := uint64(1); height <= 2*history.RecentHeightCount; height++ {
 			blocks = append(blocks, c.CertifyBlock(height))
@@ -165,5 +171,34 @@ func TestBacklogBeyondTheHeldSquaresLosesNoReply(t *testing.T) {
 		for _, block := range blocks {
 			client.requireOneReply(t, circuit, block, nil)
 		}
+	})
+}
+
+// The holds of the middles wait for pushes, so no push may wait for a hold or for an entry.
+func TestWindowAwaitsOnlyThePushesOfOtherExits(t *testing.T) {
+	runWindowTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
+		links.dropFrames(isEntryReply)
+		for height := uint64(1); height <= 4; height++ {
+			c.CertifyBlock(height)
+			time.Sleep(100 * time.Millisecond)
+			links.requirePushed(t, height, true)
+		}
+	})
+}
+
+// Exits that have lost a block must not stop the others for the timeout of its slot.
+func TestBlockThatMostExitsOmitLeavesTheWindowWithTheirNextPush(t *testing.T) {
+	runWindowTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
+		links.dropExitReplies(1)
+		c.CertifyBlock(1)
+		second := c.CertifyBlock(2)
+		time.Sleep(200 * time.Millisecond)
+		links.requirePushed(t, 2, false)
+		push := relayproto.Replies{HeaderHash: second.Hash, Height: 2, ReplySize: onion.GetExitReplySize(second.Square.Geometry())}
+		for exitIndex := 1; exitIndex <= 3; exitIndex++ {
+			links.injectFrames(frame{exitIndex, 0, relayproto.KindMiddleReplies, slices.Concat(push.Encode()...)})
+		}
+		time.Sleep(200 * time.Millisecond)
+		links.requirePushed(t, 2, true)
 	})
 }

@@ -49,9 +49,6 @@ func (t *Table) isAwaited(c *circuit) bool {
 	})
 }
 
-// IsAwaitingSamples reports whether any circuit owes samples.
-func (t *Table) IsAwaitingSamples() bool { return slices.ContainsFunc(t.circuits, t.isAwaited) }
-
 // FindAwaitedBlock returns the lowest block whose samples are due from the entry, or nil.
 func (t *Table) FindAwaitedBlock() *verdict.Block {
 	for _, b := range t.blocks.Pending() {

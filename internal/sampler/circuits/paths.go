@@ -7,11 +7,15 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/custody"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
+	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/sampler/step"
 )
 
 // minIdealExitCount relays that are neither contacts nor suspects carry all circuits. A single one would link all of a node's cells.
 const minIdealExitCount = 2
+
+// maxDrawCount ends the draws of a hop if all suitable relays have a low weight.
+const maxDrawCount = 16
 
 // pathState holds what a node knows about relays as middles and exits.
 type pathState struct {
@@ -33,8 +37,6 @@ type relayTraits struct {
 	isUntested, isContact, wasContact bool
 	// lacksSpareKey is set if the circuit is urgent and the relay would need a key agreement.
 	lacksSpareKey bool
-	// isSlow is set if the relay has lost a draw, which it wins with the probability of its weight.
-	isSlow bool
 }
 
 // rankUsability returns a penalty that outweighs up to eight others.
@@ -81,9 +83,6 @@ func (t *Table) listTraits(c *circuit, keys spareKeys, getPosition func(*circuit
 			isUntested: hasSuspects && !slices.Contains(t.workingRelays, relayIndex), lacksSpareKey: !c.isRenewal,
 			isContact: t.connections.IsContact(relayIndex), wasContact: t.connections.WasContact(relayIndex),
 		}
-		if weight := t.failover.GetWeight(relayIndex); weight < 1 {
-			traits[relayIndex].isSlow = t.Random.Float64() >= weight
-		}
 	}
 	for _, key := range keys {
 		traits[key.RelayIndex].lacksSpareKey = false
@@ -116,6 +115,15 @@ func (t *Table) listTraits(c *circuit, keys spareKeys, getPosition func(*circuit
 	return traits
 }
 
+// DrawPath returns a path for a new circuit through the entry.
+func (t *Table) DrawPath(subscription onion.Subscription, isRenewal bool) onion.Path {
+	c := &circuit{isRenewal: isRenewal}
+	c.Subscription, c.Entry = subscription, t.connections.Entry().RelayIndex
+	c.Exit = t.chooseExit(c)
+	c.Middle = t.chooseMiddle(c)
+	return c.Path
+}
+
 // chooseExit avoids contacts. They could attribute an unscheduled circuit to the node
 // by its timing, and the renewal that follows it by its first height.
 func (t *Table) chooseExit(c *circuit) int {
@@ -126,27 +134,39 @@ func (t *Table) chooseExit(c *circuit) int {
 	// The ranks are a permutation of the relay indices.
 	canAvoidContacts := t.hasSuspects() && step.CountElements(t.connections.RelayRanks, isIdeal) >= minIdealExitCount
 	isOld := t.blocks.IsOldHeight(c.Heights.First)
-	return t.chooseLowestPenalty(func(relayIndex int) int {
+	return t.drawWeightedRelay(traits, func(relayIndex int) int {
 		relay := traits[relayIndex]
 		if canAvoidContacts && !isIdeal(relayIndex) {
 			relay.failureCount += lightproto.MaxCircuitCount // This exceeds any useCount.
 		}
 		lacksCache := isOld && !custody.IsCachedByRelay(len(traits), relayIndex, c.Class)
 		return relay.rankUsability(relayIndex == c.Entry, t.failover.IsDown(relayIndex)) +
-			step.EncodePenalties(relay.isContact, relay.wasContact, lacksCache, relay.useCount > 0, relay.isUntested, relay.isSlow, relay.lacksSpareKey)
+			step.EncodePenalties(relay.isContact, relay.wasContact, lacksCache, relay.useCount > 0, relay.isUntested, relay.lacksSpareKey)
 	})
 }
 
 func (t *Table) chooseMiddle(c *circuit) int {
 	traits := t.listTraits(c, t.middleKeys, func(other *circuit) int { return other.Middle })
-	return t.chooseLowestPenalty(func(relayIndex int) int {
+	return t.drawWeightedRelay(traits, func(relayIndex int) int {
 		relay := traits[relayIndex]
 		if t.hasSuspects() && !relay.isUntested {
 			relay.failureCount -= relay.useCount // Unlike an exit, a working middle may carry all classes.
 		}
 		return relay.rankUsability(relayIndex == c.Entry || relayIndex == c.Exit, t.failover.Incarnations()[relayIndex] == 0) +
-			step.EncodePenalties(relay.isUntested, relay.isSlow, relay.useCount > 0, relay.lacksSpareKey)
+			step.EncodePenalties(relay.isUntested, relay.useCount > 0, relay.lacksSpareKey)
 	})
+}
+
+// drawWeightedRelay draws among the relays with the lowest penalty, in proportion to their weights.
+// A relay that loses a draw also loses the preference for its spare key, which would otherwise outweigh its weight.
+func (t *Table) drawWeightedRelay(traits []relayTraits, getPenalty func(relayIndex int) int) int {
+	for drawCount := 1; ; drawCount++ {
+		relayIndex := t.chooseLowestPenalty(getPenalty)
+		if weight := t.failover.GetWeight(relayIndex); weight == 1 || drawCount == maxDrawCount || t.Random.Float64() < weight {
+			return relayIndex
+		}
+		traits[relayIndex].lacksSpareKey = true
+	}
 }
 
 // chooseLowestPenalty draws one of the relays with the lowest penalty.

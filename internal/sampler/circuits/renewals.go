@@ -128,7 +128,7 @@ func (t *Table) takeKey(c *circuit, keys *spareKeys, relayIndex int) onion.Encap
 // addSpareKeys adds up to count keys for middles and as many for exits, if the node is idle.
 func (t *Table) addSpareKeys(count int) {
 	countMissing := func() int { return maxSpareKeyCount - min(len(t.middleKeys), len(t.exitKeys)) }
-	if countMissing() == 0 || !t.HasPassed(t.prepareAt) || t.IsAwaitingSamples() {
+	if countMissing() == 0 || !t.HasPassed(t.prepareAt) || slices.ContainsFunc(t.circuits, t.isAwaited) {
 		return
 	}
 	isUnusable := func(key onion.Encapsulation) bool { return t.failover.IsDown(key.RelayIndex) }

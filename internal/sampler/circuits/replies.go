@@ -103,7 +103,7 @@ func (t *Table) AbandonClass(b *verdict.Block, class onion.Class) {
 // HandleAvailable closes the circuits that failed at a height that others have shown to be available. Once the entry has delivered
 // a recent block, faults that other entries may have caused no longer count against any block, which would otherwise seem withheld.
 func (t *Table) HandleAvailable(height uint64) {
-	t.closeCircuits(func(c *circuit) bool { return c.Heights.Contains(height) && !c.coversHeight(height) && !c.isDraining })
+	t.closeCircuits(func(c *circuit) bool { return c.Heights.Contains(height) && !c.coversHeight(height) })
 	if t.blocks.IsOldHeight(height) || !t.connections.HasEntry() {
 		return
 	}

@@ -41,9 +41,6 @@ type circuit struct {
 	isRenewal, isEstablished bool
 	// Bit i of abandonedMask is set if another circuit takes over at height Heights.First+i.
 	abandonedMask uint32
-	// weight is the lowest that the path has had. A draining circuit serves no new height.
-	weight     float64
-	isDraining bool
 	// hadDownExit is set if the node had no better exit when it drew the path.
 	hadDownExit bool
 }
@@ -64,7 +61,6 @@ func New(environment *step.Environment, table *connections.Table, blocks *verdic
 // Advance opens and closes circuits. It requires an entry.
 func (t *Table) Advance() {
 	t.closeLostCircuits()
-	t.drainSlowCircuits()
 	t.maintainCoverage()
 	t.renewCircuits()
 }
@@ -118,10 +114,9 @@ func (t *Table) openCircuit(plan plan) {
 	}
 	entry := t.connections.Entry()
 	c := &circuit{id: t.lastCircuitID, openedAt: t.Now, isRenewal: plan.isRenewal}
-	c.Subscription, c.Entry = t.Secret.NewSubscription(plan.class, plan.HeightRange), entry.RelayIndex
-	c.Exit = t.chooseExit(c)
-	c.Middle = t.chooseMiddle(c)
-	c.weight, c.hadDownExit = t.getPathWeight(c), t.failover.IsDown(c.Exit)
+	c.Subscription = t.Secret.NewSubscription(plan.class, plan.HeightRange)
+	c.Path = t.DrawPath(c.Subscription, plan.isRenewal)
+	c.hadDownExit = t.failover.IsDown(c.Exit)
 	c.Validity = onion.Validity{IssueHeight: t.blocks.EstimateHead(), Incarnation: t.failover.Incarnations()[c.Middle]}
 	open := &lightproto.Open{Route: lightproto.Route{CircuitID: c.id, MiddleIndex: c.Middle, Heights: c.Heights}}
 	open.Layer, c.keys = c.Seal(t.Network, t.takeKey(c, &t.middleKeys, c.Middle), t.takeKey(c, &t.exitKeys, c.Exit))
@@ -133,9 +128,7 @@ func (t *Table) openCircuit(plan plan) {
 func (t *Table) closeCircuits(isMatch func(*circuit) bool) {
 	t.circuits = slices.DeleteFunc(t.circuits, func(c *circuit) bool {
 		shouldClose := isMatch(c)
-		if shouldClose && c.isDraining { // The entry would hold later blocks for its replies.
-			t.connections.SendMessage(t.connections.Entry(), &lightproto.Close{CircuitID: c.id})
-		} else if shouldClose {
+		if shouldClose {
 			t.connections.QueueMessage(t.connections.Entry(), &lightproto.Close{CircuitID: c.id})
 		}
 		return shouldClose

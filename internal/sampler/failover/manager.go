@@ -33,8 +33,6 @@ type Hooks struct {
 	FindAnnouncedHeight func() uint64
 	// FindAwaitedBlock returns the lowest block whose samples the entry owes now, or nil.
 	FindAwaitedBlock func() *verdict.Block
-	// IsAwaitingSamples reports whether any circuit owes samples.
-	IsAwaitingSamples func() bool
 	// IsCongested reports whether replies that the node asked for explain a delay of the entry since delayedAt.
 	IsCongested func(delayedAt time.Time) bool
 	// HandleLeave follows the end of a subscription. hasFailed is set if the entry is to blame.
@@ -140,8 +138,6 @@ func (m *Manager) Advance() {
 	case !e.startedAt.IsZero() && (e.isUnverifiable || slices.ContainsFunc(m.candidates, m.contradictsHints)):
 		e.refusedUntil = m.AddJitter(step.RetryInterval)
 		m.Leave("it reports over a third of the relays down")
-	case m.shouldLeaveSlowEntry():
-		m.Leave("its weight is low")
 	default:
 		m.verifyHints()
 		if reason := m.judgeEntry(); reason != "" {

@@ -42,12 +42,3 @@ func (m *Manager) GetWeight(relayIndex int) float64 {
 
 // isSlow changes for one connection only with the weights, so the node does not move back and forth.
 func (m *Manager) isSlow(c *candidate) bool { return m.GetWeight(c.RelayIndex) <= c.minWeight }
-
-// shouldLeaveSlowEntry waits until the move requests no samples again.
-func (m *Manager) shouldLeaveSlowEntry() bool {
-	if !m.isSlow(m.entry.candidate) || m.hooks.IsAwaitingSamples() || !m.HasSpareBudget() {
-		return false
-	}
-	best := m.chooseEntry()
-	return best != nil && !m.isSlow(best)
-}

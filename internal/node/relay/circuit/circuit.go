@@ -70,7 +70,9 @@ type Hops struct {
 // NewHops registers the handlers and metrics of the hops.
 func NewHops(config *Config) *Hops {
 	preparations, e := newPreparationRouter(config), newEntry(config)
-	return &Hops{e, newMiddle(config, preparations.keys), newExit(config, preparations.keys, e.getProgress), preparations}
+	m := newMiddle(config, preparations.keys)
+	getProgress := func(key blockKey) (isCertified, hasArrived bool) { return e.isCertified(key), m.isMostlyPushed(key) }
+	return &Hops{e, m, newExit(config, preparations.keys, getProgress), preparations}
 }
 
 // ListParticipants returns the parts that take part in steps.

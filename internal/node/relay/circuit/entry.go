@@ -55,7 +55,7 @@ type entry struct {
 func newEntry(config *Config) *entry {
 	e := &entry{
 		Config: config, uncertifiedQuota: rate.NewLimiter(uncertifiedRate, uncertifiedBurst), middles: newHop[entryState](config, entryHop),
-		weightQuota:          rate.NewLimiter(rate.Every(weightInterval), weightBurst),
+		weightQuota:          rate.NewLimiter(rate.Every(weightInterval), 1),
 		pendingSubscriptions: map[*subscriber]uint64{}, subscribers: map[*subscriber]struct{}{}, unflushed: map[*subscriber]struct{}{},
 		scheduled: map[header.Hash]int{}, announced: map[header.Hash]*announcedHeader{}, certifiedHeight: config.GetHead(),
 	}
@@ -65,16 +65,11 @@ func newEntry(config *Config) *entry {
 	return e
 }
 
-func (e *entry) getProgress(key blockKey) (isCertified, isDelivered bool) {
+func (e *entry) isCertified(key blockKey) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if b := e.middles.blocks.find(key); b != nil && b.isCertified {
-		return true, b.isDelivered
-	}
-	// A certified block may be too old to be tracked. Relays that did track it wait for this one's push.
 	announced := e.announced[key.hash]
-	isCertified = announced != nil && announced.isCertified
-	return isCertified, isCertified
+	return announced != nil && announced.isCertified
 }
 
 // CheckDeadlines implements rounds.Participant.
@@ -99,7 +94,7 @@ func (e *entry) CheckDeadlines(now rounds.Time) (hasDeadline bool) {
 
 // reportDelivery postpones a report by as much as the other entries' deadlines are stretched, so that light nodes do not leave those.
 func (e *entry) reportDelivery(now rounds.Time, height uint64) {
-	delay := e.Monitor.StretchTimeout(entryHop.minTimeout, entryHop.maxLag) - entryHop.minTimeout
+	delay := e.Monitor.StretchLag(entryHop.minTimeout, entryHop.maxLag) - entryHop.minTimeout
 	if height > e.deliveredHeight && (e.deliveredHeight == e.reportedHeight || delay == 0) {
 		e.deliveredHeight, e.deliveredAt = height, now
 		e.Monitor.RecordDelivery(height)
@@ -127,6 +122,9 @@ func (e *entry) QueueFrames(s *rounds.Step) {
 	e.middles.handleTick(func(c *entryCircuit) { e.endCircuit(c, lightproto.CircuitLost) })
 	e.middles.queueRequests(math.MaxUint64)
 	e.announceScheduled()
+	if !e.notices.isPending && e.hasNewWeights() && e.weightQuota.Allow() {
+		e.updateHints()
+	}
 	for s := range e.subscribers {
 		e.sendBundles(s, e.lacksCertificate)
 	}

@@ -57,9 +57,6 @@ func (e *entry) announceRecord(record ledger.Record) {
 	if isCertified {
 		e.middles.expectBlock(key)
 		e.certifiedHeight = max(e.certifiedHeight, key.height)
-		if !e.notices.isPending && e.hasNewWeights() && e.weightQuota.Allow() {
-			e.updateHints()
-		}
 	}
 	message := outbox.EncodeShared(catalog.NewAnnouncement(record))
 	for s := range e.subscribers {

@@ -10,7 +10,6 @@ import (
 	"github.com/baltra/dasnet/internal/node/relay/catalog"
 	"github.com/baltra/dasnet/internal/node/relay/frontend"
 	"github.com/baltra/dasnet/internal/node/relay/history"
-	"github.com/baltra/dasnet/internal/node/relay/liveness"
 	"github.com/baltra/dasnet/internal/node/relay/outbox"
 	"github.com/baltra/dasnet/internal/node/relay/rounds"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
@@ -21,8 +20,8 @@ const (
 	// An entry reports lost circuits and admits subscribers once no circuit or relay has been lost for noticeDelay,
 	// or after maxNoticeDelay. Relays that fail together then cost a light node one round of circuits.
 	noticeDelay, maxNoticeDelay = 100 * time.Millisecond, 500 * time.Millisecond
-	// Hints that differ only in weights accompany a block, once per weightInterval after a burst of weightBurst.
-	weightInterval, weightBurst = 24 * time.Second, 3
+	// Hints that differ only in weights join the next write once one has changed by weightStep, at most once per weightInterval.
+	weightStep, weightInterval = 4, 16 * time.Second
 	// minDepartureCount is the least number of disconnected nodes whose circuits are closed together.
 	minDepartureCount = 64
 )
@@ -118,7 +117,7 @@ func (e *entry) closeDepartedCircuits() {
 func (e *entry) hasNewWeights() bool {
 	weights := e.Monitor.GetTable().Weights
 	for relayIndex, hinted := range e.hintedWeights {
-		if weight := weights[relayIndex]; max(weight, hinted)-min(weight, hinted) >= liveness.WeightStep || weight > hinted && weight == lightproto.FullWeight {
+		if weight := weights[relayIndex]; max(weight, hinted)-min(weight, hinted) >= weightStep || weight > hinted && weight == lightproto.FullWeight {
 			return true
 		}
 	}

@@ -25,8 +25,9 @@ const (
 // write, so a backlog is cheaper per block. It delays only pushes: verification, votes and fraud proofs never wait for it.
 type window struct {
 	limits Limits
-	// getProgress reports whether a block is certified, and whether half of the middles have delivered it.
-	getProgress    func(blockKey) (isCertified, isDelivered bool)
+	// getProgress reports whether a block is certified, and whether half of the exits' pushes of it have arrived at this relay. That needs
+	// neither a hold nor a certificate, so only an exit that is ahead of the others waits, and no wait is circular.
+	getProgress    func(blockKey) (isCertified, hasArrived bool)
 	stretchTimeout func(timeout, limit time.Duration) time.Duration
 	pushRound      func([]*slot)
 	hasChanged     chan struct{}
@@ -149,10 +150,10 @@ func (w *window) CheckDeadlines(now rounds.Time) (hasDeadline bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.inFlight = slices.DeleteFunc(w.inFlight, func(s *slot) bool {
-		isCertified, isDelivered := w.getProgress(s.blockKey)
+		isCertified, hasArrived := w.getProgress(s.blockKey)
 		s.isCertified, s.admittedAt = isCertified, cmp.Or(s.admittedAt, now)
 		age := now - s.admittedAt
-		return isDelivered || age > w.stretchTimeout(certifiedSlotTimeout, maxSlotTimeout) || (!isCertified && age > uncertifiedSlotTimeout)
+		return hasArrived || age > w.stretchTimeout(certifiedSlotTimeout, maxSlotTimeout) || (!isCertified && age > uncertifiedSlotTimeout)
 	})
 	if len(w.waiting) > 0 {
 		timing.SendSignal(w.hasChanged)

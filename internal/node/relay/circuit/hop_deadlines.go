@@ -45,11 +45,19 @@ func (h *hop[Owner]) checkMiss(nextIndex int, d deadline, isPush bool, now round
 		return false
 	}
 	h.Monitor.ProbeLatePeer(nextIndex)
-	isMissed := now-d.quorumAt >= h.Monitor.StretchTimeout(lag, h.maxLag)
+	isMissed := now-d.quorumAt >= h.Monitor.StretchLag(lag, h.maxLag)+h.getStallMargin(nextIndex)
 	if isMissed && isPush {
 		h.Monitor.RecordMiss(nextIndex)
 	}
 	return isMissed
+}
+
+// getStallMargin bounds, at an entry, the margin of the middle's own link to any exit too.
+func (h *hop[Owner]) getStallMargin(nextIndex int) time.Duration {
+	if h.requestKind == entryHop.requestKind {
+		return h.Monitor.GetStallMargin(nextIndex) + h.Monitor.GetMaxStallMargin()
+	}
+	return h.Monitor.GetStallMargin(nextIndex)
 }
 
 // checkDeadlines ends the replies that have missed their deadline. None runs while most relays are late.
@@ -83,7 +91,7 @@ func (h *hop[Owner]) checkDeadlines(now rounds.Time) (check deadlineCheck[Owner]
 }
 
 // hasMostReplies reports whether half of the relays have sent a frame for b, or owe none. It ignores all other
-// blocks, which may wait for b, and the further replies of new circuits and late exits, which would keep b in the window.
+// blocks, and the further replies of new circuits and late exits.
 func (h *hop[Owner]) hasMostReplies(b *trackedBlock[Owner]) bool {
 	return never == h.Monitor.FindQuorumValue(func(nextIndex int) rounds.Time {
 		for _, group := range h.links[nextIndex].groups {

@@ -47,10 +47,8 @@ type middle struct {
 	pools   []*replyPool // In ascending order of height.
 	// headerHeight is the highest height of a known header, up to mixHeightCount above the head.
 	headerHeight uint64
-	// pushedHeight is the highest that half of the exits have pushed.
-	pushedHeight uint64
-	// busySince is the arrival of the last header that found no earlier block unfinished.
-	busySince time.Time
+	// pushedHeights holds the height of each exit's latest push.
+	pushedHeights []uint64
 	// closedGroup identifies the last batch of closes.
 	closedGroup uint64
 }
@@ -74,8 +72,8 @@ type middleCircuit = circuit[middleState]
 
 func newMiddle(config *Config, keys *onion.KeyCache) *middle {
 	m := &middle{
-		busySince: time.Now(), Config: config, keys: keys, entries: make([]entryLink, config.CountRelays()),
-		exits: newHop[middleState](config, middleHop),
+		Config: config, keys: keys, entries: make([]entryLink, config.CountRelays()),
+		exits: newHop[middleState](config, middleHop), pushedHeights: make([]uint64, config.CountRelays()),
 	}
 	for index := range m.entries {
 		m.entries[index] = entryLink{circuits: map[uint64]*middleCircuit{}, replays: replayFilter{capacity: maxReplayTagCount / len(m.entries)}}
@@ -97,9 +95,6 @@ func (m *middle) handleRecord(record ledger.Record) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if height > m.headerHeight {
-		if m.pushedHeight >= m.headerHeight && !slices.ContainsFunc(m.exits.links, func(link hopLink[middleState]) bool { return len(link.groups) > 0 }) {
-			m.busySince = time.Now()
-		}
 		m.headerHeight = height
 		m.Rounds.RequestStep()
 	}

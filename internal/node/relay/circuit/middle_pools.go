@@ -17,8 +17,6 @@ const (
 	// For a certified block, a lack of slack stretches both by up to maxHoldStretch, but not
 	// the first wait for stragglers, in which the next hops would be idle.
 	stragglerTimeout, holdTimeout, maxHoldStretch = 400 * time.Millisecond, 1500 * time.Millisecond, 5
-	// minAwaitedWeight is the least weight of an exit for whose push a hold waits.
-	minAwaitedWeight = 9
 )
 
 // replyPool holds one block's re-encrypted replies until a step. A push starts a hold, which lasts until the other pushes have
@@ -56,19 +54,19 @@ func (m *middle) getPool(key blockKey) *replyPool {
 
 // addPush notes an exit's first push of a block. batch is nil if it has no replies.
 func (m *middle) addPush(pool *replyPool, exitIndex int, batch *replyBatch) {
-	pool.hasPushed[exitIndex] = true
+	pool.hasPushed[exitIndex], m.pushedHeights[exitIndex] = true, pool.height
 	m.Monitor.RecordPush(exitIndex, pool.height)
 	if batch != nil && !pool.isHeld {
 		pool.isHeld, pool.heldAt, pool.mostlyPushedAt = true, 0, 0
 		m.Rounds.WakeUp()
 	}
 	m.addBatch(pool, batch)
-	if pool.isHeld && m.countMissingPushes(pool, minAwaitedWeight) == 0 {
+	if pool.isHeld && m.countMissingPushes(pool) == 0 {
 		m.releasePool(pool)
 	}
 	if !pool.hasQuorum && m.hasMostPushes(pool) {
-		pool.hasQuorum, m.pushedHeight = true, max(m.pushedHeight, pool.height)
-		m.Monitor.RecordPushQuorum(pool.height, time.Since(m.busySince), pool.hasPushed)
+		pool.hasQuorum = true
+		m.Monitor.RecordPushQuorum(pool.height, pool.hasPushed)
 		m.Rounds.WakeUp()
 	}
 }
@@ -86,11 +84,10 @@ func (m *middle) addBatch(pool *replyPool, batch *replyBatch) {
 	m.Rounds.AddPendingSize(len(batch.buffer.Bytes))
 }
 
-// countMissingPushes counts only the exits that are up and have at least minWeight.
-func (m *middle) countMissingPushes(pool *replyPool, minWeight uint8) (count int) {
-	weights := m.Monitor.GetTable().Weights
+// countMissingPushes counts only the exits that are up.
+func (m *middle) countMissingPushes(pool *replyPool) (count int) {
 	for exitIndex, hasPushed := range pool.hasPushed {
-		if !hasPushed && m.Monitor.IsPeerUp(exitIndex) && weights[exitIndex] >= minWeight {
+		if !hasPushed && m.Monitor.IsPeerUp(exitIndex) {
 			count++
 		}
 	}
@@ -98,7 +95,25 @@ func (m *middle) countMissingPushes(pool *replyPool, minWeight uint8) (count int
 }
 
 func (m *middle) hasMostPushes(pool *replyPool) bool {
-	return 2*m.countMissingPushes(pool, 0) <= m.CountRelays()-m.Monitor.GetTable().DownRelays.Count()
+	return 2*m.countMissingPushes(pool) <= m.CountRelays()-m.Monitor.GetTable().DownRelays.Count()
+}
+
+// isMostlyPushed reports whether half of the exits have pushed a block, or have gone on to a higher one.
+func (m *middle) isMostlyPushed(key blockKey) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if slices.ContainsFunc(m.pools, func(pool *replyPool) bool { return pool.blockKey == key && m.hasMostPushes(pool) }) {
+		return true
+	}
+	behindCount, upCount := 0, 1
+	for exitIndex, height := range m.pushedHeights {
+		if m.Monitor.IsPeerUp(exitIndex) {
+			if upCount++; height < key.height {
+				behindCount++
+			}
+		}
+	}
+	return 2*behindCount <= upCount
 }
 
 // releasePool starts a step for a block's first release, unless another block of the same round is about to follow.
@@ -128,7 +143,7 @@ func (m *middle) checkHold(pool *replyPool, now rounds.Time) {
 		}
 		return since != 0 && now-since >= timeout
 	}
-	if hasPassed(pool.heldAt, holdTimeout, true) || hasPassed(pool.mostlyPushedAt, stragglerTimeout, pool.wasReleased) || m.countMissingPushes(pool, minAwaitedWeight) == 0 {
+	if hasPassed(pool.heldAt, holdTimeout, true) || hasPassed(pool.mostlyPushedAt, stragglerTimeout, pool.wasReleased) || m.countMissingPushes(pool) == 0 {
 		m.releasePool(pool)
 	}
 }

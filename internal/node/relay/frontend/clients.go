@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"maps"
+	"math"
 	"runtime"
 	"sync"
 	"time"
@@ -195,10 +196,14 @@ func (t *clientTable) permitWaiting(c *client) bool {
 	return true
 }
 
-func (t *clientTable) dismissAll() {
+func (t *clientTable) dismiss(share float64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	count := int(math.Ceil(share * float64(len(t.subscriptions))))
 	for c := range t.subscriptions {
+		if count--; count < 0 {
+			return
+		}
 		t.endSubscription(c, false)
 		t.requestTimes[c] = time.Time{}
 		t.refuse(c, "client_dismissed", lightproto.Refusal{RetryDelay: fullRetryDelay, Reason: lightproto.RefusalDismissed})

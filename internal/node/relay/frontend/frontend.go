@@ -130,8 +130,8 @@ func (f *Frontend) UpdateDownRelays(getDownRelays func() wire.Bitmap) {
 // GetDownRelays returns the value that UpdateDownRelays read last.
 func (f *Frontend) GetDownRelays() wire.Bitmap { return f.monitors.getDownRelays() }
 
-// DismissAll sends all subscribers to other entries. It calls Subscription.End.
-func (f *Frontend) DismissAll() { f.clients.dismissAll() }
+// Dismiss sends a share of the subscribers, rounded up, to other entries. It calls Subscription.End.
+func (f *Frontend) Dismiss(share float64) { f.clients.dismiss(share) }
 
 // CountConnections returns the number of connected light nodes.
 func (f *Frontend) CountConnections() int { return len(f.clients.listOutboxes()) }

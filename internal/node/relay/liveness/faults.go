@@ -15,8 +15,6 @@ const (
 	firstExclusion, minExclusion, maxExclusion = 6 * time.Second, time.Minute, 16 * time.Minute
 	// A repeated exclusion also lasts until no push has trailed for returnDelay.
 	returnDelay = 16 * time.Second
-	// A push trails if it follows those of half of the relays by trailingLag.
-	trailingLag = 700 * time.Millisecond
 	// An exclusion for trailing starts trailingDelay after the push, when that block no longer needs the peer.
 	trailingDelay = time.Second
 	// faultDuration is the time within which several symptoms count as one fault.
@@ -27,7 +25,8 @@ const (
 
 // faultHistory is the part of peerState that outlives a link.
 type faultHistory struct {
-	excludedUntil rounds.Time
+	// cancelledUntil is the end of an exclusion that the limit has cancelled. The peer has relayproto.MinWeight instead.
+	excludedUntil, cancelledUntil rounds.Time
 	// isReplaceable is set if the other relays had the slack for the peer's subscribers when it missed the deadline that excludes it.
 	isReplaceable bool
 	// nextExclusion is 0 unless the peer has had a fault, most recently at faultAt.
@@ -62,6 +61,9 @@ func (h *faultHistory) expireFaults(now rounds.Time) {
 	if now-h.faultAt > h.nextExclusion+minExclusion {
 		h.nextExclusion = 0
 	}
+	if now >= h.cancelledUntil {
+		h.cancelledUntil = 0
+	}
 	if now >= h.excludedUntil {
 		h.excludedUntil, h.isReplaceable = 0, false
 	}
@@ -74,12 +76,14 @@ func (p *peerState) recordFault(now rounds.Time, firstDuration time.Duration) {
 	}
 }
 
-// getRating is the better one of the last two pushes, unless the peer is excluded.
 func (p *peerState) getRating() relayproto.Rating {
 	if p.incarnation != 0 && (p.isExcludedAgain() || p.excludedUntil != 0 && p.isReplaceable) {
 		return relayproto.RatingExcluded
 	}
-	return min(p.pushes.ratings[0], p.pushes.ratings[1])
+	if p.pushes.isTrailing() {
+		return relayproto.RatingTrailing
+	}
+	return relayproto.RatingTimely
 }
 
 // RecordMiss excludes, at the next check, a peer that has missed the stretched deadline of a push.
@@ -102,15 +106,15 @@ func (m *Monitor) checkFaults() (hasDeadline bool) {
 		state := &m.relays[index]
 		state.expireFaults(m.now)
 		switch pushes := &state.pushes; {
-		case pushes.trailedAt.IsZero():
+		case !pushes.isExclusionDue:
 		case state.isExcludedAgain() || !m.canReplace(state):
-			pushes.trailedAt = time.Time{}
-		case time.Since(pushes.trailedAt) < trailingDelay:
+			pushes.isExclusionDue = false
+		case time.Since(pushes.measuredAt) < trailingDelay:
 			hasDeadline = true
 		default:
 			m.links.Runtime.Logger.Warn("excluding a relay whose pushes trail", "relay", index)
 			state.startExclusion(m.now, max(state.nextExclusion, minExclusion))
-			pushes.trailedAt = time.Time{}
+			pushes.isExclusionDue = false
 		}
 	}
 	return hasDeadline
@@ -144,6 +148,7 @@ func (m *Monitor) limitExclusions() {
 		if newest == nil || downCount <= len(m.relays)/3 {
 			return
 		}
+		newest.cancelledUntil = max(newest.cancelledUntil, newest.excludedUntil)
 		newest.excludedUntil, newest.nextExclusion = 0, max(newest.nextExclusion/2, minExclusion)
 	}
 }

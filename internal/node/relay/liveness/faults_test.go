@@ -2,6 +2,7 @@ package liveness
 
 import (
 	"log/slog"
+	"math"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -21,7 +22,7 @@ var upState = peerState{incarnation: 1, firstHeardAt: 1, weight: lightproto.Full
 func newTestMonitor(relayCount int) *Monitor {
 	runtime := &service.Runtime{Config: service.Config{Logger: slog.New(slog.DiscardHandler), Network: &roster.Network{}}}
 	runtime.Network.Relays = slices.Grow(runtime.Network.Relays, relayCount)[:relayCount]
-	return &Monitor{links: &peers.Links{Runtime: runtime, Rounds: rounds.NewScheduler(runtime, 0)}, relays: slices.Repeat([]peerState{upState}, relayCount), now: time.Minute}
+	return &Monitor{links: &peers.Links{Runtime: runtime, Rounds: rounds.NewScheduler(runtime, 0)}, relays: slices.Repeat([]peerState{upState}, relayCount), roundTrips: make([]roundTripMeter, relayCount), now: time.Minute}
 }
 
 func (m *Monitor) advanceClock(duration time.Duration) {
@@ -33,7 +34,7 @@ func (m *Monitor) advanceClock(duration time.Duration) {
 
 // pushBlock lasts 4 s. The pushes of the last lateCount relays follow the others' by lag.
 func (m *Monitor) pushBlock(height uint64, lateCount int, lag time.Duration) {
-	m.RecordPushQuorum(height, 250*time.Millisecond, append(slices.Repeat([]bool{true}, len(m.relays)-lateCount), make([]bool, lateCount)...))
+	m.RecordPushQuorum(height, append(slices.Repeat([]bool{true}, len(m.relays)-lateCount), make([]bool, lateCount)...))
 	m.advanceClock(lag)
 	for relayIndex := range m.relays {
 		m.RecordPush(relayIndex, height)
@@ -61,8 +62,8 @@ func TestCancelledExclusionsDoNotLengthenTheNextOne(t *testing.T) {
 						t.Fatalf("relay %d is excluded while a third of the relays is down", slowIndex)
 					}
 				}
-				if rating := m.relays[slowIndex].getRating(); name == "trailing" && rating != lightproto.FullWeight {
-					t.Errorf("relay %d has the rating %d instead of its exclusion, expected %d", slowIndex, rating, lightproto.FullWeight)
+				if weight := m.buildTable().Weights[slowIndex]; weight != relayproto.MinWeight {
+					t.Errorf("relay %d has the weight %d instead of its exclusion, expected %d", slowIndex, weight, relayproto.MinWeight)
 				}
 				m.relays[downIndex] = upState
 				recordFault(m, 11)
@@ -84,7 +85,7 @@ func TestTrailingRelaysAreExcludedOnlyAsFarAsTheSlackAllows(t *testing.T) {
 				m.pushBlock(height, trailingCount, 2600*time.Millisecond)
 			}
 			table := m.buildTable()
-			if count := table.DownRelays.Count(); count != expectedCount || table.ratings[relayCount-1] == 0 {
+			if count := table.DownRelays.Count(); count != expectedCount || table.ratings[relayCount-1] == relayproto.RatingTimely {
 				t.Errorf("load %d: %d exclusions and the rating %d, expected %d and a report", load, count, table.ratings[relayCount-1], expectedCount)
 			}
 		}
@@ -94,10 +95,11 @@ func TestTrailingRelaysAreExcludedOnlyAsFarAsTheSlackAllows(t *testing.T) {
 func TestRatingFollowsTheLesserOfTwoLags(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for lags, expected := range map[[2]time.Duration]relayproto.Rating{
-			{25 * time.Millisecond, 25 * time.Millisecond}: 0, {0, 500 * time.Millisecond}: 0, {500 * time.Millisecond, 0}: 0,
-			{85 * time.Millisecond, 500 * time.Millisecond}: 8, {250 * time.Millisecond, 250 * time.Millisecond}: lightproto.FullWeight,
+			{600 * time.Millisecond, 600 * time.Millisecond}: relayproto.RatingTimely, {0, 2 * time.Second}: relayproto.RatingTimely, {2 * time.Second, 0}: relayproto.RatingTimely,
+			{trailingLag, 2 * time.Second}: relayproto.RatingTrailing,
 		} {
 			m := newTestMonitor(6)
+			m.networkLoad.Store(relayproto.FullLoad)
 			m.pushBlock(1, 1, lags[0])
 			if m.pushBlock(2, 1, lags[1]); m.relays[5].getRating() != expected {
 				t.Errorf("the rating after the lags %v is %d, expected %d", lags, m.relays[5].getRating(), expected)
@@ -114,7 +116,7 @@ func TestMinorityCannotChooseTheNetworkLoad(t *testing.T) {
 				m.relays[index].load = test.claimedLoad
 			}
 		}
-		if load := m.findNetworkLoad(); load != test.honestLoad {
+		if load := m.findNetworkLoad(getLoad); load != test.honestLoad {
 			t.Errorf("a third claims %d and makes the load %d, expected %d", test.claimedLoad, load, test.honestLoad)
 		}
 	}
@@ -125,64 +127,63 @@ func TestNetworkLacksSlackOnceOverAThirdOfTheRelaysDo(t *testing.T) {
 	for index := 7; index < len(m.relays); index++ {
 		m.relays[index].load = relayproto.FullLoad
 	}
-	if load := m.findNetworkLoad(); load != relayproto.FullLoad {
+	if load := m.findNetworkLoad(getLoad); load != relayproto.FullLoad {
 		t.Errorf("the load is %d with 5 of 12 relays saturated, expected %d", load, relayproto.FullLoad)
 	}
 }
 
-func TestWeightFollowsHalfOfTheRelaysAndLeavesNoShareAboveItsBound(t *testing.T) {
-	const relayCount = 20 // Their weights may fall by 64 in all.
-	for _, test := range []struct {
-		ratingCount, idleCount int
-		expected               float64
-	}{{relayCount/2 - 1, 0, 16}, {relayCount/2 + 1, 0, 0}, {relayCount - 1, 3, 0}, {relayCount - 1, 4, 16}} {
-		m := newTestMonitor(relayCount)
-		for index := range test.ratingCount {
-			m.relays[index+1].ratingOfSelf = lightproto.FullWeight
+func TestWeightFallsGraduallyAndLeavesNoShareAboveItsBound(t *testing.T) {
+	const relayCount = 12
+	for _, trailingCount := range []int{1, 6} {
+		m, remainingShare := newTestMonitor(relayCount), 1.0
+		for index := trailingCount; index < relayCount; index++ {
+			m.relays[index].ratingOfSelf = relayproto.RatingTrailing
 		}
-		for index := range test.idleCount {
-			m.relays[index+1].weight = 0
+		for range 100 {
+			dismissedShare := m.adjustWeights()
+			if remainingShare *= 1 - dismissedShare; dismissedShare > 0.12 {
+				t.Fatalf("%.2f of the subscribers are dismissed in one tick, expected at most 0.12", dismissedShare)
+			}
+			for index := range trailingCount {
+				m.relays[index].weight = m.relays[0].weight
+			}
 		}
-		for range 10 {
-			m.adjustWeight()
-		}
-		if weight := m.relays[0].weight; weight != test.expected {
-			t.Errorf("%+v: the weight is %v", test, weight)
+		weight := int(m.relays[0].weight)
+		// Relays that lower their weights in the same tick may together overshoot by one unit each.
+		highestRatio := float64(relayCount*lightproto.FullWeight) / float64(trailingCount*(weight+1)+(relayCount-trailingCount)*lightproto.FullWeight)
+		if highestRatio > lightproto.MaxShareRatio || weight > 10 || math.Abs(remainingShare-m.relays[0].weight/lightproto.FullWeight) > 0.001 {
+			t.Errorf("%d trailing relays: weight %d, highest share %.2f x uniform, %.2f of the subscribers left", trailingCount, weight, highestRatio, remainingShare)
 		}
 	}
 }
 
-// A relay that alternated its weight would otherwise cause hints and new circuits without limit.
-func TestWeightOfAPeerRisesOnlyWithTheBlocks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		m := newTestMonitor(6)
-		m.handleHeartbeat(1, relayproto.Heartbeat{Incarnation: 1})
-		for height := range uint64(16) {
-			m.handleHeartbeat(1, relayproto.Heartbeat{Incarnation: 1, Weight: lightproto.FullWeight})
-			m.pushBlock(height+1, 0, 0)
-		}
-		if weight := m.buildTable().Weights[1]; weight != 2 {
-			t.Errorf("the weight is %d after 16 blocks, expected 2", weight)
-		}
-	})
+func TestWeightIgnoresTheRatingsOfAMinority(t *testing.T) {
+	const relayCount = 20
+	m := newTestMonitor(relayCount)
+	for index := range relayCount/2 - 1 {
+		m.relays[index+1].ratingOfSelf = relayproto.RatingExcluded
+	}
+	if dismissedShare := m.adjustWeights(); dismissedShare != 0 || m.relays[0].weight != lightproto.FullWeight {
+		t.Errorf("the weight is %v and the dismissed share %v, expected %d and 0", m.relays[0].weight, dismissedShare, lightproto.FullWeight)
+	}
 }
 
-func TestSlightlySlowRelayLeavesTheBudgetToSlowerOnes(t *testing.T) {
-	for rating, expected := range map[relayproto.Rating]float64{4: lightproto.FullWeight, 12: 4} {
-		m := newTestMonitor(20)
-		for index := range m.relays[1:] {
-			m.relays[index+1].ratingOfSelf = rating
-		}
-		m.relays[1].weight, m.relays[2].weight = 0, 0 // They use half of the budget.
-		if m.adjustWeight(); m.relays[0].weight != expected {
-			t.Errorf("the weight at rating %d is %v, expected %v", rating, m.relays[0].weight, expected)
-		}
+// A relay that alternated its weight would otherwise cause hints and new circuits without limit.
+func TestWeightOfAPeerRisesOnlyWithTheTicks(t *testing.T) {
+	m := newTestMonitor(6)
+	m.handleHeartbeat(1, relayproto.Heartbeat{Incarnation: 1})
+	for range 16 {
+		m.handleHeartbeat(1, relayproto.Heartbeat{Incarnation: 1, Weight: lightproto.FullWeight})
+		m.adjustWeights()
+	}
+	if weight := m.buildTable().Weights[1]; weight != 2 {
+		t.Errorf("the weight is %d after 16 ticks, expected 2", weight)
 	}
 }
 
 func TestFirstExclusionMovesSubscribersOnlyIntoSlack(t *testing.T) {
 	const slowIndex = 1
-	for load, expected := range map[int32]relayproto.Rating{10: relayproto.RatingExcluded, 70: 0} {
+	for load, expected := range map[int32]relayproto.Rating{10: relayproto.RatingExcluded, 70: relayproto.RatingTimely} {
 		m := newTestMonitor(60)
 		m.now = time.Second
 		m.networkLoad.Store(load)
@@ -197,12 +198,12 @@ func TestBlocksThatHonestRelaysOmitLowerNoRating(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newTestMonitor(6)
 		for height := range uint64(5) {
-			m.RecordPushQuorum(height+1, 250*time.Millisecond, []bool{true, true, true, false, false, false})
+			m.RecordPushQuorum(height+1, []bool{true, true, true, false, false, false})
 			m.advanceClock(2 * time.Second)
 		}
 		m.pushBlock(6, 3, 0)
 		for index := range m.relays {
-			if state := &m.relays[index]; !state.isUp() || state.getRating() != 0 || state.faultAt != 0 {
+			if state := &m.relays[index]; !state.isUp() || state.getRating() != relayproto.RatingTimely || state.faultAt != 0 {
 				t.Errorf("relay %d has the rating %d and a fault at %v, expected neither", index, state.getRating(), state.faultAt)
 			}
 		}

@@ -22,18 +22,33 @@ const (
 	// Timeouts are not stretched up to slackLoad, and reach their limits at saturatedLoad.
 	slackLoad, saturatedLoad = 35, 85
 	maxStretch               = 100
+	// maxBacklogTime bounds the time after a backlog in which slower relays may still finish it.
+	maxBacklogTime = 20 * time.Second
 )
+
+// movingLoad holds the two moving averages of a load.
+type movingLoad struct{ fastAverage, slowAverage float64 }
+
+func (l *movingLoad) addSample(isBusy bool, elapsed time.Duration) (percentage uint32) {
+	sample := 0.0
+	if isBusy {
+		sample = relayproto.FullLoad
+	}
+	l.fastAverage, l.slowAverage = updateAverage(l.fastAverage, sample, elapsed, fastTimeConstant), updateAverage(l.slowAverage, sample, elapsed, slowTimeConstant)
+	return uint32(max(l.fastAverage, l.slowAverage))
+}
 
 // loadMeter measures the share of time in which the relay has no slack. CPU time
 // would not show a slow link, a CPU quota or another process on the same core.
 type loadMeter struct {
 	// isBacklogged is set while most relays are late.
 	isBacklogged atomic.Bool
-	percentage   atomic.Uint32
+	// cpuPercentage ignores isBacklogged.
+	percentage, cpuPercentage atomic.Uint32
 }
 
 func (l *loadMeter) run(ctx context.Context, yield func()) {
-	var fastAverage, slowAverage float64
+	var load, cpuLoad movingLoad
 	timer := time.NewTimer(sampleInterval)
 	defer timer.Stop()
 	for {
@@ -46,18 +61,15 @@ func (l *loadMeter) run(ctx context.Context, yield func()) {
 		}
 		wokenAt := time.Now()
 		yield()
-		sample := 0.0
-		if time.Since(wokenAt) > maxYieldDelay || wokenAt.Sub(startedAt) > interval+maxTimerDelay || l.isBacklogged.Load() {
-			sample = relayproto.FullLoad
-		}
-		elapsed := time.Since(startedAt)
-		fastAverage = updateAverage(fastAverage, sample, elapsed, fastTimeConstant)
-		slowAverage = updateAverage(slowAverage, sample, elapsed, slowTimeConstant)
-		l.percentage.Store(uint32(max(fastAverage, slowAverage)))
+		isBusy, elapsed := time.Since(wokenAt) > maxYieldDelay || wokenAt.Sub(startedAt) > interval+maxTimerDelay, time.Since(startedAt)
+		l.cpuPercentage.Store(cpuLoad.addSample(isBusy, elapsed))
+		l.percentage.Store(load.addSample(isBusy || l.isBacklogged.Load(), elapsed))
 	}
 }
 
 func (l *loadMeter) getLoad() int { return int(l.percentage.Load()) }
+
+func (l *loadMeter) getCPULoad() int { return int(l.cpuPercentage.Load()) }
 
 func updateAverage(average, sample float64, elapsed, timeConstant time.Duration) float64 {
 	return sample + (average-sample)*math.Exp(-float64(elapsed)/float64(timeConstant))
@@ -73,15 +85,30 @@ func computeStretch(load int) float64 {
 
 // findNetworkLoad returns the load that more than a third of the roster reaches, because some of those relays would remain after
 // any exclusions. It is at least the median of the relays that are up, and this relay's own, in whose queues a peer's frames may wait.
-func (m *Monitor) findNetworkLoad() int {
+func (m *Monitor) findNetworkLoad(getLoad func(*peerState) int) int {
 	loads := make([]int, 0, len(m.relays))
 	for index := range m.relays {
 		if state := &m.relays[index]; state.isUp() {
-			loads = append(loads, state.load)
+			loads = append(loads, getLoad(state))
 		}
 	}
 	slices.Sort(loads)
-	return max(loads[max(len(loads)/2, len(loads)-(len(m.relays)+2)/3-1)], m.meter.getLoad())
+	return max(loads[max(len(loads)/2, len(loads)-(len(m.relays)+2)/3-1)], getLoad(&m.relays[m.links.Runtime.Self.Index]))
+}
+
+func getLoad(state *peerState) int    { return state.load }
+func getCPULoad(state *peerState) int { return state.cpuLoad }
+
+func (m *Monitor) updateLoads(elapsed time.Duration) {
+	if m.networkLoad.Load() < saturatedLoad {
+		elapsed = -elapsed
+	}
+	m.backlogTime = min(max(m.backlogTime+elapsed, 0), maxBacklogTime)
+	m.isAfterBacklog.Store(m.backlogTime > 0)
+	self := &m.relays[m.links.Runtime.Self.Index]
+	self.load, self.cpuLoad = m.meter.getLoad(), m.meter.getCPULoad()
+	m.networkLoad.Store(int32(m.findNetworkLoad(getLoad)))
+	m.networkCPULoad.Store(int32(m.findNetworkLoad(getCPULoad)))
 }
 
 // GetStretch returns the factor, at least 1, by which a lack of slack lengthens timeouts.
@@ -89,7 +116,25 @@ func (m *Monitor) GetStretch() float64 { return computeStretch(int(m.networkLoad
 
 // StretchTimeout returns timeout times the stretch, up to limit. A timeout above limit is returned unchanged.
 func (m *Monitor) StretchTimeout(timeout, limit time.Duration) time.Duration {
-	return max(timeout, min(time.Duration(float64(timeout)*m.GetStretch()), limit))
+	return multiplyTimeout(timeout, m.GetStretch(), limit)
+}
+
+// StretchLag is StretchTimeout for a peer's lag behind the others. A relay at half their speed needs
+// as long again for a backlog, so the limit applies for as long after a saturation as that lasted.
+func (m *Monitor) StretchLag(lag, limit time.Duration) time.Duration {
+	if m.isAfterBacklog.Load() {
+		return multiplyTimeout(lag, maxStretch, limit)
+	}
+	return m.StretchTimeout(lag, limit)
+}
+
+// stretchByCPULoad is for the answer to a probe, which overtakes a backlog of replies but needs a core.
+func (m *Monitor) stretchByCPULoad(timeout, limit time.Duration) time.Duration {
+	return multiplyTimeout(timeout, computeStretch(int(m.networkCPULoad.Load())), limit)
+}
+
+func multiplyTimeout(timeout time.Duration, factor float64, limit time.Duration) time.Duration {
+	return max(timeout, min(time.Duration(float64(timeout)*factor), limit))
 }
 
 // SetBacklogged says whether most relays are late. That time counts as load, whatever its cause.

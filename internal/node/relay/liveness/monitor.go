@@ -2,7 +2,7 @@
 //
 // A peer is down while its link is closed, and from an unanswered probe until its next heartbeat. It is excluded
 // for a while if it trails half of the relays by more than a timeout. Those timeouts grow with the other relays'
-// load. A relay that is only slower than the others lowers its weight, which moves its circuits between blocks.
+// load. Without that slack, a relay that keeps trailing lowers its weight, and loses circuits at their renewal and a few subscribers per tick.
 package liveness
 
 import (
@@ -37,16 +37,23 @@ type Monitor struct {
 	startedAt   time.Time
 	meter       loadMeter
 	table       atomic.Pointer[Table]
-	networkLoad atomic.Int32
-	isProbeDue  []atomic.Bool // By relay index.
+	// networkLoad counts any cause, and networkCPULoad only busy cores.
+	networkLoad, networkCPULoad atomic.Int32
+	// isAfterBacklog is set while backlogTime is positive.
+	isAfterBacklog atomic.Bool
+	// These are indexed by relay.
+	isProbeDue []atomic.Bool
+	roundTrips []roundTripMeter
 
 	changeHandlers []func(relayIndex int, isUp bool)
-	dismissAll     func()
+	dismiss        func(share float64)
 
 	mutex  sync.Mutex
 	now    rounds.Time
 	relays []peerState // By relay index, including this relay.
 	period blockPeriod
+	// backlogTime rises while the network is saturated, and falls as fast afterwards.
+	backlogTime time.Duration
 	// pushQuorumAt dates the last block whose pushes were timed.
 	pushQuorumAt time.Time
 }
@@ -58,18 +65,20 @@ type Table struct {
 	DownRelays   wire.Bitmap
 	Weights      []uint8
 
-	// silentRelays have ignored a probe, and so read no replies either.
-	silentRelays   wire.Bitmap
-	ratings        []relayproto.Rating
-	isSelfExcluded bool
+	// silentRelays have ignored a probe, and so read no replies either. suspectedRelays adds those that this relay alone cannot judge yet.
+	silentRelays, suspectedRelays wire.Bitmap
+	ratings                       []relayproto.Rating
+	isSelfExcluded                bool
 }
+
+func (t *Table) countUndecided() int { return t.suspectedRelays.Count() - t.silentRelays.Count() }
 
 type peerState struct {
 	// These are from the peer's heartbeats. incarnation is 0 until the link's first one.
-	incarnation  onion.Incarnation
-	ratingOfSelf relayproto.Rating
-	load         int
-	silentRelays wire.Bitmap
+	incarnation   onion.Incarnation
+	ratingOfSelf  relayproto.Rating
+	load, cpuLoad int
+	silentRelays  wire.Bitmap
 	// weight rises only by weightIncrement, whatever the peer asks for.
 	weight float64
 
@@ -87,7 +96,7 @@ func (p *peerState) isUp() bool { return p.incarnation != 0 && !p.isSilent && p.
 func NewMonitor(links *peers.Links) *Monitor {
 	m := &Monitor{
 		links: links, incarnation: onion.Incarnation(rand.Uint32() | 1), startedAt: time.Now(),
-		isProbeDue: make([]atomic.Bool, links.CountRelays()), relays: make([]peerState, links.CountRelays()),
+		isProbeDue: make([]atomic.Bool, links.CountRelays()), roundTrips: make([]roundTripMeter, links.CountRelays()), relays: make([]peerState, links.CountRelays()),
 	}
 	selfIndex := links.Runtime.Self.Index
 	m.relays[selfIndex] = peerState{incarnation: m.incarnation, weight: lightproto.FullWeight}
@@ -95,6 +104,7 @@ func NewMonitor(links *peers.Links) *Monitor {
 	peers.HandleFrames(links, relayproto.KindHeartbeat, relayproto.MaxHeartbeatSize, relayproto.DecodeHeartbeat, m.handleHeartbeat)
 	links.OnLinkStart(links.Rounds.WriteFrames)
 	links.OnLinkEnd(func(relayIndex int) {
+		m.roundTrips[relayIndex].reset()
 		m.update(func() { m.relays[relayIndex] = peerState{faultHistory: m.relays[relayIndex].faultHistory} })
 	})
 	links.RegisterGauge("dasnet_relay_peers_unhealthy", "Relays that this relay finds down or slow.", func() int { return m.GetTable().DownRelays.Count() })
@@ -110,8 +120,8 @@ func (m *Monitor) OnChange(handler func(relayIndex int, isUp bool)) {
 	m.changeHandlers = append(m.changeHandlers, handler)
 }
 
-// OnDismissal sets the handler that sends the subscribers to other entries. Call it before the mesh starts.
-func (m *Monitor) OnDismissal(handler func()) { m.dismissAll = handler }
+// OnDismissal sets the handler that sends a share of the subscribers to other entries. Call it before the mesh starts.
+func (m *Monitor) OnDismissal(handler func(share float64)) { m.dismiss = handler }
 
 // Run measures the relay's load until ctx ends. yield returns once the other runnable work has had its turn.
 func (m *Monitor) Run(ctx context.Context, yield func()) { m.meter.run(ctx, yield) }
@@ -172,9 +182,10 @@ func (m *Monitor) update(modify func()) {
 	table := m.buildTable()
 	previous := m.table.Swap(table)
 	m.mutex.Unlock()
+	hasNewSuspect := table.countUndecided() > 0 && table.suspectedRelays.Count() > previous.suspectedRelays.Count()
 	for relayIndex, incarnation := range table.Incarnations {
 		before, after := previous.ratings[relayIndex], table.ratings[relayIndex]
-		if after != before && max(before, after) == relayproto.RatingExcluded && m.links.IsConnected(relayIndex) {
+		if (hasNewSuspect || after != before && max(before, after) == relayproto.RatingExcluded) && m.links.IsConnected(relayIndex) {
 			m.links.Rounds.RequestWrite(relayIndex)
 		}
 		if incarnation != previous.Incarnations[relayIndex] || table.silentRelays.Has(relayIndex) != previous.silentRelays.Has(relayIndex) {
@@ -191,42 +202,47 @@ func (m *Monitor) buildTable() *Table {
 		Incarnations: make([]onion.Incarnation, relayCount), Weights: make([]uint8, relayCount),
 		ratings: make([]relayproto.Rating, relayCount), isSelfExcluded: m.findOwnRating() == relayproto.RatingExcluded,
 	}
-	var down, silent []int
+	var down, silent, suspected []int
 	for index := range m.relays {
 		state := &m.relays[index]
 		table.Weights[index], table.ratings[index] = lightproto.FullWeight, state.getRating()
 		if state.isUp() {
 			table.Incarnations[index], table.Weights[index] = state.incarnation, uint8(state.weight)
+			if state.cancelledUntil != 0 {
+				table.Weights[index] = relayproto.MinWeight
+			}
 		} else {
 			down = append(down, index)
 		}
 		if state.isSilent {
 			silent = append(silent, index)
 		}
+		if state.isSilent || state.probe.isSuspected {
+			suspected = append(suspected, index)
+		}
 	}
-	if table.DownRelays = wire.NewBitmap(relayCount, down); len(silent) > 0 {
-		table.silentRelays = wire.NewBitmap(relayCount, silent)
+	if table.DownRelays = wire.NewBitmap(relayCount, down); len(suspected) > 0 {
+		table.silentRelays, table.suspectedRelays = wire.NewBitmap(relayCount, silent), wire.NewBitmap(relayCount, suspected)
 	}
 	return table
 }
 
 // EncodeHeartbeat returns the heartbeat for the next write to a relay.
 func (m *Monitor) EncodeHeartbeat(relayIndex int) []byte {
-	table := m.GetTable()
+	table, clock := m.GetTable(), m.readClock()
 	return relayproto.EncodeHeartbeat(relayproto.Heartbeat{
 		Incarnation: m.incarnation, IsProbe: m.isProbeDue[relayIndex].Swap(false), Rating: table.ratings[relayIndex],
-		Load: uint8(m.meter.getLoad()), Weight: table.Weights[m.links.Runtime.Self.Index], SilentRelays: table.silentRelays,
+		Load: uint8(m.meter.getLoad()), CPULoad: uint8(m.meter.getCPULoad()), Weight: table.Weights[m.links.Runtime.Self.Index],
+		SentAt: clock, Echo: m.roundTrips[relayIndex].getEcho(clock), SilentRelays: table.suspectedRelays,
 	})
 }
 
 // handleHeartbeat rebuilds the table only if the sender comes up. Other changes wait for the next check.
 func (m *Monitor) handleHeartbeat(relayIndex int, heartbeat relayproto.Heartbeat) {
+	m.roundTrips[relayIndex].addHeartbeat(m.readClock(), heartbeat)
 	m.mutex.Lock()
 	state := &m.relays[relayIndex]
 	wasDown := state.incarnation == 0 || state.isSilent
-	if heartbeat.Weight < uint8(state.weight) {
-		m.links.Rounds.WakeUp()
-	}
 	if state.isSilent {
 		state.firstHeardAt = 0 // It has missed blocks, like a peer with a new link.
 	}
@@ -235,7 +251,8 @@ func (m *Monitor) handleHeartbeat(relayIndex int, heartbeat relayproto.Heartbeat
 		state.incarnation, state.weight = heartbeat.Incarnation, lightproto.FullWeight
 		state.startLink(m.now, heartbeat.Incarnation)
 	}
-	state.ratingOfSelf, state.load, state.weight, state.isSilent = heartbeat.Rating, int(heartbeat.Load), min(state.weight, float64(heartbeat.Weight)), false
+	state.load, state.cpuLoad = int(heartbeat.Load), int(heartbeat.CPULoad)
+	state.ratingOfSelf, state.weight, state.isSilent = heartbeat.Rating, min(state.weight, float64(heartbeat.Weight)), false
 	needsAnswer := heartbeat.IsProbe && state.probe.deadline == 0 // Probes that cross answer each other.
 	state.silentRelays, state.probe = heartbeat.SilentRelays, probe{}
 	m.mutex.Unlock()
@@ -249,16 +266,14 @@ func (m *Monitor) handleHeartbeat(relayIndex int, heartbeat relayproto.Heartbeat
 
 // CheckDeadlines implements rounds.Participant.
 func (m *Monitor) CheckDeadlines(now rounds.Time) (hasDeadline bool) {
-	selfIndex := m.links.Runtime.Self.Index
 	m.update(func() {
-		m.now, m.relays[selfIndex].load = now, m.meter.getLoad()
-		m.networkLoad.Store(int32(m.findNetworkLoad()))
+		m.updateLoads(now - m.now)
+		m.now = now
 		for index := range m.relays {
 			if state := &m.relays[index]; m.links.ConsumeActivity(index) {
 				state.firstHeardAt, state.heardAt, state.probe = cmp.Or(state.firstHeardAt, now), now, probe{}
 			}
 		}
-		m.adjustWeight()
 		isWatching, isProbing := m.startProbes(), m.expireProbes()
 		hasDeadline = m.checkFaults() || isWatching || isProbing
 	})
@@ -267,7 +282,11 @@ func (m *Monitor) CheckDeadlines(now rounds.Time) (hasDeadline bool) {
 
 // QueueFrames implements rounds.Participant.
 func (m *Monitor) QueueFrames(s *rounds.Step) {
-	if s.IsTick && m.GetTable().isSelfExcluded {
-		m.dismissAll()
+	if !s.IsTick {
+		return
+	}
+	var dismissedShare float64
+	if m.update(func() { dismissedShare = m.adjustWeights() }); dismissedShare > 0 {
+		m.dismiss(dismissedShare)
 	}
 }

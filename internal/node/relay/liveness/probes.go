@@ -24,8 +24,12 @@ type blockPeriod struct {
 	remaining time.Duration
 }
 
-// probe is the zero value unless an answer is due. It is overdue from half of its timeout.
-type probe struct{ sentAt, overdueAt, deadline rounds.Time }
+// probe is the zero value unless an answer is due. At suspectAt this relay reports the peer to the others, and
+// it is overdue from half of that time. Only the later deadline, which allows for a stall of this one link, needs no other reports.
+type probe struct {
+	sentAt, overdueAt, suspectAt, deadline rounds.Time
+	isSuspected                            bool
+}
 
 func (m *Monitor) setBlockPeriod(height uint64, duration time.Duration) {
 	if height >= m.period.height {
@@ -50,7 +54,7 @@ func (m *Monitor) RecordDelivery(height uint64) {
 func (m *Monitor) ProbeLatePeer(relayIndex int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.now-m.relays[relayIndex].heardAt >= m.StretchTimeout(blockSilence, idleSilence) {
+	if m.now-m.relays[relayIndex].heardAt >= m.stretchByCPULoad(blockSilence, idleSilence) {
 		m.startProbe(relayIndex)
 	}
 }
@@ -58,16 +62,16 @@ func (m *Monitor) ProbeLatePeer(relayIndex int) {
 func (m *Monitor) startProbe(relayIndex int) {
 	if state := &m.relays[relayIndex]; state.probe.deadline == 0 && state.incarnation != 0 && !state.isSilent {
 		// The stretch is that of now, because the failover from other dead peers would prolong it.
-		timeout := m.StretchTimeout(probeTimeout, maxProbeTimeout)
-		state.probe = probe{m.now, m.now + timeout/2, m.now + timeout}
+		timeout, deadline := m.stretchByCPULoad(probeTimeout, maxProbeTimeout), m.now+m.StretchTimeout(probeTimeout, maxProbeTimeout)+m.GetStallMargin(relayIndex)
+		state.probe = probe{sentAt: m.now, overdueAt: m.now + timeout/2, suspectAt: m.now + timeout, deadline: deadline}
 		m.isProbeDue[relayIndex].Store(true)
 		m.links.Rounds.WriteFrames(relayIndex)
 	}
 }
 
-// startProbes reporters whether a peer has yet to be heard after the block's period.
+// startProbes reports whether a peer has yet to be heard after the block's period.
 func (m *Monitor) startProbes() (isWatching bool) {
-	period, silence := &m.period, m.StretchTimeout(blockSilence, idleSilence)
+	period, silence, relativeSilence := &m.period, m.StretchTimeout(blockSilence, idleSilence), m.stretchByCPULoad(blockSilence, idleSilence)
 	if period.remaining != 0 {
 		if m.now > period.endsAt {
 			period.startsAt = m.now
@@ -80,8 +84,8 @@ func (m *Monitor) startProbes() (isWatching bool) {
 		if index == m.links.Runtime.Self.Index {
 			continue
 		}
-		isWatched := state.isUp() && state.heardAt < period.endsAt
-		if isWatched && m.now-max(state.heardAt, period.startsAt) >= silence || quorumHeardAt-state.heardAt > idleSilence {
+		isWatched, silentSince := state.isUp() && state.heardAt < period.endsAt, max(state.heardAt, period.startsAt)
+		if isWatched && (m.now-silentSince >= silence || quorumHeardAt-silentSince >= relativeSilence) || quorumHeardAt-state.heardAt > idleSilence {
 			m.startProbe(index)
 		}
 		isWatching = isWatching || isWatched
@@ -111,11 +115,13 @@ func (m *Monitor) expireProbes() (isProbing bool) {
 		switch isProbing = isProbing || isProbed; {
 		case timelyCount < m.links.Runtime.Network.RelayQuorum():
 			if isProbed {
-				state.probe.deadline = max(state.probe.deadline, m.now+probeTimeout/2)
+				state.probe.suspectAt, state.probe.deadline = max(state.probe.suspectAt, m.now+probeTimeout/2), max(state.probe.deadline, m.now+probeTimeout/2)
 			}
 		case isProbed && m.now >= max(state.probe.deadline, state.probe.sentAt+minTimeout) || m.isReportedSilent(index, reporters):
 			state.recordFault(m.now, 0)
 			state.probe, state.isSilent, state.pushes = probe{}, true, pushTiming{}
+		case isProbed && m.now >= max(state.probe.suspectAt, state.probe.sentAt+minTimeout):
+			state.probe.isSuspected = true
 		}
 	}
 	return isProbing
