@@ -56,6 +56,7 @@ type session struct {
 	epoch           helloEpoch
 	peer            roster.NodeID
 	peerIncarnation uint64
+	peerRoleSize    int // the number of storage nodes or relays if peer is one, and otherwise 0
 	windowSize      int64
 	isInbound       bool
 	createdAt       time.Time
@@ -223,6 +224,7 @@ func (c credentials) readIdentity(s *session, label string, handshakeHash []byte
 	}
 	s.windowSize = computeWindowSize(c.network)
 	s.peer, s.peerIncarnation, err = verifyIdentity(c.network, identity, slices.Concat([]byte(label), handshakeHash))
+	s.peerRoleSize = map[roster.Role]int{roster.RoleStorage: len(c.network.Storage), roster.RoleRelay: len(c.network.Relays)}[s.peer.Role]
 	return err
 }
 

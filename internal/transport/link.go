@@ -10,6 +10,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/traffic"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/transport/pacing"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 
 // One write and one read carry a forwarder's rows of one block, or a relay's replies for another relay.
 const (
-	defaultBatchSize, defaultRecordsPerRead = 128 << 10, 2
+	defaultBatchSize, defaultRecordsPerRead = 160 << 10, 3
 	relayBatchSize, relayRecordsPerRead     = 320 << 10, 4
 )
 
@@ -56,10 +57,11 @@ type endpoint struct {
 	writers, bulkHandlers workerPool
 }
 
-// counters are the totals that the endpoints of a Port share.
+// counters are the totals that the endpoints of a Port share, and their pacer.
 type counters struct {
 	traffic         traffic.Counter
 	relayWriteCount atomic.Uint64
+	pacer           pacing.Pacer
 }
 
 // initialize prepares e for the links of a node with role to peerCount members, until ctx ends.
@@ -92,9 +94,10 @@ type link struct {
 	// incoming belongs to the reader goroutine.
 	incoming [priorityCount]incomingFrame
 
-	bulk   bulkFlow
-	calls  callTable
-	served servedRequests
+	reservation reservation
+	bulk        bulkFlow
+	calls       callTable
+	served      servedRequests
 }
 
 // newLink returns a link that runs the peer's requests in pool. pool may be nil
@@ -126,6 +129,7 @@ func (l *link) run() error {
 	}
 	defer context.AfterFunc(l.ctx, release)()
 	defer l.endpoint.budget.addLink(l)()
+	defer l.monitorSocket()()
 	configureSocket(l.conn, l.maxBatchSize/2)
 	l.cancel(l.readFrames())
 	release()

@@ -14,6 +14,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/traffic"
 	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/transport/pacing"
 )
 
 var errShutdown = errors.New("local shutdown")
@@ -203,6 +204,8 @@ type Statistics struct {
 	SentBytes, ReceivedBytes uint64
 	// Traffic keeps counting. Its kinds are those of messages and requests, and 0 for all other frames.
 	Traffic *traffic.Counter
+	// Pacer spreads the bulk writes of the process.
+	Pacer *pacing.Pacer
 	// QueuedBytes is the backlog toward roster members.
 	QueuedBytes                         int
 	MemberLinkCount, AnonymousLinkCount int

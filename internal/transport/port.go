@@ -83,6 +83,7 @@ func (p *Port) GetStatistics() Statistics {
 		SentBytes:          p.counters.traffic.Sent.GetByteCount(),
 		ReceivedBytes:      p.counters.traffic.Received.GetByteCount(),
 		Traffic:            &p.counters.traffic,
+		Pacer:              &p.counters.pacer,
 		RelayWriteCount:    p.counters.relayWriteCount.Load(),
 		AnonymousLinkCount: p.anonymous.countLinks(),
 	}

@@ -162,6 +162,18 @@ func (q *sendQueues) peek(priority Priority) (frame *queuedFrame, isDue bool) {
 	return nil, false
 }
 
+// sumLeadingFrames returns the unsent payload of the fewest oldest frames of priority that have minSize bytes, or of all.
+func (q *sendQueues) sumLeadingFrames(priority Priority, minSize int) (size int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, frame := range q.byPriority[priority].frames {
+		if size += frame.header.size - frame.sentSize; size >= minSize {
+			break
+		}
+	}
+	return size
+}
+
 // pop removes frame, which peek returned, unless close has discarded it.
 func (q *sendQueues) pop(frame *queuedFrame) {
 	q.mutex.Lock()

@@ -30,11 +30,15 @@ func getKeepaliveDelay() time.Duration {
 
 func (l *link) isWriteDue() bool {
 	for priority := range Priority(priorityCount) {
-		if frame, isDue := l.queues.peek(priority); isDue && !l.isBlockedByWindow(frame) {
+		if frame, isDue := l.queues.peek(priority); isDue && !l.isBlocked(frame) {
 			return true
 		}
 	}
 	return l.isCreditDue()
+}
+
+func (l *link) isBlocked(frame *queuedFrame) bool {
+	return l.isBlockedByWindow(frame) || l.isBlockedByPacer(frame)
 }
 
 // writeBatch encrypts the credit and the queued frames into a pooled buffer, and sends them
@@ -73,13 +77,17 @@ func (l *link) fillRecord(record []byte, limit int) []byte {
 			if requiredSize > maxRecordPlaintext {
 				requiredSize = frameHeaderSize + 1
 			}
-			if limit-len(record) < requiredSize || l.isBlockedByWindow(frame) {
+			if limit-len(record) < requiredSize || l.isBlocked(frame) {
 				return record
 			}
 			if frame.header.isBulkMessage() && frame.sentSize == 0 {
 				l.bulk.sentCost.Add(frame.header.getCost())
 			}
-			if record = frame.appendFragment(record, limit); frame.sentSize < frame.header.size {
+			previousSize := frame.sentSize
+			if record = frame.appendFragment(record, limit); priority == PriorityLow {
+				l.reservation.size -= frame.sentSize - previousSize
+			}
+			if frame.sentSize < frame.header.size {
 				return record
 			}
 			l.queues.pop(frame)
@@ -87,7 +95,7 @@ func (l *link) fillRecord(record []byte, limit int) []byte {
 				record = l.appendCredit(record)
 			}
 			if frame.header.frameType == frameReply {
-				l.served.releaseOldestReply()
+				l.served.releaseReply(frame.header.size)
 			}
 		}
 	}

@@ -11,6 +11,9 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/budget"
 )
 
+// maxControlReplySize is the size in bytes of the largest reply that has high priority.
+const maxControlReplySize = 4 << 10
+
 // requestLimits bounds the requests of one class of peers.
 type requestLimits struct {
 	// handlerCount is the number of handlers that run concurrently.
@@ -54,8 +57,9 @@ type servedRequests struct {
 	lastRequestAt time.Time
 	// endWait ends the latest call of RequestOptions.Wait.
 	endWait context.CancelFunc
-	// replySizes mirrors the reply frames in the send queue, oldest first.
-	replySizes []int64
+	// replyCount and replyBytes total the reply frames in the send queues.
+	replyCount int
+	replyBytes int64
 }
 
 // addRequest registers a request, or returns ErrBusy.
@@ -104,32 +108,27 @@ func (s *servedRequests) removeRequest(requestID uint32) {
 	s.pool.pendingCount.Add(-1)
 }
 
-func (s *servedRequests) releaseOldestReply() {
+func (s *servedRequests) releaseReply(size int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.replySizes) > 0 {
-		s.pool.replyBytes.Add(-s.replySizes[0])
-		s.replySizes = s.replySizes[1:]
-	}
+	s.pool.replyBytes.Add(-int64(size))
+	s.replyCount, s.replyBytes = s.replyCount-1, s.replyBytes-int64(size)
 }
 
-// releaseAllReplies returns the reply bytes of a closed link to the pool.
+// releaseAllReplies returns the reply bytes of a closed link to the pool. Its writer must have stopped.
 func (s *servedRequests) releaseAllReplies() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, size := range s.replySizes {
-		s.pool.replyBytes.Add(-size)
+	if s.replyCount > 0 {
+		s.pool.replyBytes.Add(-s.replyBytes)
+		s.replyCount, s.replyBytes = 0, 0
 	}
-	s.replySizes = nil
 }
 
-func (s *servedRequests) sumReplyBytes() (byteCount int64) {
+func (s *servedRequests) sumReplyBytes() int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, size := range s.replySizes {
-		byteCount += size
-	}
-	return byteCount
+	return s.replyBytes
 }
 
 func (s *servedRequests) getLastRequestTime() time.Time {
@@ -212,12 +211,12 @@ func (l *link) sendReply(request frameHeader, reply []byte) error {
 	}
 	l.served.mutex.Lock()
 	defer l.served.mutex.Unlock()
-	admitted := pool.replyBytes.Add(size) <= pool.limits.replyBytes || (pool.limits.exemptFirstReply && len(l.served.replySizes) == 0)
-	if !admitted || !l.isOpen() || !l.enqueueFrame(newResponseHeader(frameReply, request), reply) {
+	admitted := pool.replyBytes.Add(size) <= pool.limits.replyBytes || (pool.limits.exemptFirstReply && l.served.replyCount == 0)
+	if !admitted || !l.isOpen() || !l.enqueueFrame(l.newReplyHeader(request, len(reply)), reply) {
 		pool.replyBytes.Add(-size)
 		return ErrBusy
 	}
-	l.served.replySizes = append(l.served.replySizes, size)
+	l.served.replyCount, l.served.replyBytes = l.served.replyCount+1, l.served.replyBytes+size
 	return nil
 }
 
@@ -230,8 +229,7 @@ const maxAnonymousFailureBytes = 1 << 20
 // reader that keeps requesting without reading loses its link. A member whose
 // queue is full loses only the response.
 func (l *link) sendFailure(request frameHeader, err error) {
-	header, payload := newResponseHeader(frameError, request), encodeError(err)
-	header.priority = PriorityHigh
+	header, payload := frameHeader{frameType: frameError, priority: PriorityHigh, kind: request.kind, requestID: request.requestID}, encodeError(err)
 	if errors.Is(err, ErrBusy) {
 		l.endpoint.countDrop("request_busy")
 		header.frameType, payload = frameBusy, nil
@@ -243,10 +241,13 @@ func (l *link) sendFailure(request frameHeader, err error) {
 	}
 }
 
-func newResponseHeader(responseType frameType, request frameHeader) frameHeader {
-	header := frameHeader{frameType: responseType, priority: PriorityLow, kind: request.kind, requestID: request.requestID}
+// newReplyHeader lets a small reply to a member, such as a witness's, overtake queued rows, if the queue's reserved bytes have room for it.
+func (l *link) newReplyHeader(request frameHeader, size int) frameHeader {
+	header := frameHeader{frameType: frameReply, priority: PriorityLow, kind: request.kind, requestID: request.requestID}
 	if request.frameType == frameDeferredRequest {
 		header.priority = PriorityLowDeferred
+	} else if size <= maxControlReplySize && l.queues.getHighPriorityBytes()+int64(size+queuedFrameOverhead) <= l.queues.reservedSize {
+		header.priority = PriorityHigh
 	}
 	return header
 }

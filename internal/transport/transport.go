@@ -31,7 +31,7 @@ type Priority uint8
 const (
 	// PriorityHigh frames preempt a partly sent PriorityLow frame.
 	PriorityHigh Priority = iota
-	// PriorityLow is for bulk data. Replies to requests use it.
+	// PriorityLow is for bulk data. Large replies to requests use it.
 	PriorityLow
 	// PriorityDeferred is PriorityHigh for a frame that leaves with the link's next write, or after MaxDeferral.
 	PriorityDeferred

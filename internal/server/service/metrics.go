@@ -38,6 +38,8 @@ func registerMeshMetrics(registry *prometheus.Registry, mesh ManagedMesh) {
 		func() float64 { return float64(mesh.GetStatistics().ReceivedBytes) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "dasnet_mesh_queued_bytes", Help: "Bytes waiting in the send queues to roster members."},
 		func() float64 { return float64(mesh.GetStatistics().QueuedBytes) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "dasnet_pacing_bytes_per_second", Help: "Limit of bulk writes after packet losses; 0 if there is none."},
+		func() float64 { return mesh.GetStatistics().Pacer.GetRate() })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "dasnet_mesh_links", Help: "Roster members with an open link."},
 		func() float64 { return float64(mesh.GetStatistics().MemberLinkCount) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "dasnet_mesh_anonymous_links", Help: "Open links of anonymous readers."},

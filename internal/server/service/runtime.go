@@ -10,6 +10,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/transport"
+	"github.com/baltra/dasnet/internal/transport/pacing"
 )
 
 // ManagedMesh is a mesh whose lifetime a Runtime controls.
@@ -122,6 +123,9 @@ func (r *Runtime) initialize(network *roster.Network) (err error) {
 	registerQuorumMargins(r.Metrics, network, r.managedMesh)
 	return nil
 }
+
+// GetPacer returns the pacer that all bulk writes of the process share.
+func (r *Runtime) GetPacer() *pacing.Pacer { return r.managedMesh.GetStatistics().Pacer }
 
 // CheckRoster returns transport.Statistics.RosterError.
 func (r *Runtime) CheckRoster() error { return r.managedMesh.GetStatistics().RosterError }

@@ -3,6 +3,7 @@
 package transporttest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -109,8 +110,12 @@ func (h *Hub) Heal() { h.Partition() }
 type Conditions struct {
 	// Delay is the one-way delay of every link.
 	Delay time.Duration
+	// GetDelay, if set, replaces Delay.
+	GetDelay func(source, target roster.NodeID) time.Duration
 	// BitsPerSecond limits each node's uplink and downlink. 0 means unlimited.
 	BitsPerSecond int64
+	// NodeBitsPerSecond replaces BitsPerSecond for some nodes.
+	NodeBitsPerSecond map[roster.NodeID]int64
 	// The links of Slow nodes have the one-way delay SlowDelay.
 	Slow      []roster.NodeID
 	SlowDelay time.Duration
@@ -128,12 +133,16 @@ func (h *Hub) SetConditions(conditions Conditions) {
 		links := make(map[string]netem.Link)
 		for target := range h.keys {
 			direction := netem.Direction{Delay: conditions.Delay, Blocked: containsEither(conditions.Paused, source, target)}
+			if conditions.GetDelay != nil {
+				direction.Delay = conditions.GetDelay(source, target)
+			}
 			if containsEither(conditions.Slow, source, target) {
 				direction.Delay = conditions.SlowDelay
 			}
 			links[getAddress(target)] = netem.Link{Send: direction, Receive: direction}
 		}
-		emulator.SetRules(netem.Rules{Targets: links, UplinkBitsPerSecond: conditions.BitsPerSecond, DownlinkBitsPerSecond: conditions.BitsPerSecond})
+		rate := cmp.Or(conditions.NodeBitsPerSecond[source], conditions.BitsPerSecond)
+		emulator.SetRules(netem.Rules{Targets: links, UplinkBitsPerSecond: rate, DownlinkBitsPerSecond: rate})
 	}
 }
 

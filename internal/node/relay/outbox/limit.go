@@ -7,11 +7,15 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/budget"
+	"github.com/baltra/dasnet/internal/transport/pacing"
 )
 
 // Limit bounds the backlogs of all outboxes. It closes the largest
 // ones, so connections that do not read cannot displace those that do.
 type Limit struct {
+	// Pacer, unless nil, delays the large writes of all outboxes.
+	Pacer *pacing.Pacer
+
 	account    *budget.Account
 	isExceeded chan struct{}
 	onOverflow func()

@@ -132,6 +132,9 @@ func (o *Outbox) writeQueue() {
 		if batch.Data == nil {
 			return
 		}
+		if o.limit.Pacer != nil {
+			o.limit.Pacer.Wait(len(batch.Data))
+		}
 		err := o.conn.Write(batch.Data)
 		batch.Buffer.Release()
 		if err != nil {
