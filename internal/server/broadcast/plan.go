@@ -1,6 +1,9 @@
 package broadcast
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/square"
 )
@@ -18,13 +21,13 @@ const (
 type Plan struct {
 	network  *roster.Network
 	geometry square.Geometry
-	// Share is the most rows assigned to one storage node at once, such that a quorum of forwarders suffices.
-	Share int
+	// share is the number of rows per forwarder with which a quorum of them suffices.
+	share int
 }
 
 // NewPlan returns the plan that every node derives for a block of geometry.
 func NewPlan(network *roster.Network, geometry square.Geometry) Plan {
-	return Plan{network: network, geometry: geometry, Share: divideRoundingUp(geometry.DataRowCount(), network.Quorum())}
+	return Plan{network: network, geometry: geometry, share: divideRoundingUp(geometry.DataRowCount(), network.Quorum())}
 }
 
 func (p Plan) countPositions() int {
@@ -43,14 +46,56 @@ func (p Plan) getRowIndex(position int) int {
 	return position + p.countPaddingRows()
 }
 
-// CountGuaranteedRows returns the number of half-rows, padding included, that a broadcast over
-// forwarderCount storage nodes delivers even if a third of the roster fails.
-// A server that holds fewer is late, and repair would only duplicate rows in transit.
-func (p Plan) CountGuaranteedRows(forwarderCount int) int {
-	if deliveredCount := min(p.countPositions(), forwarderCount*p.Share) - p.countFaults()*p.Share; deliveredCount > 0 {
+// assignRows returns the forwarder of each position that is sent. A node gets more than a share, and at most half as
+// much again, only while half of the parity rows are unassigned: when many nodes are down, silent or slow.
+// The rows of data go to confirmed nodes, because one that has paused may not count as silent yet.
+func (p Plan) assignRows(candidates []*candidate) (forwarders []roster.NodeID) {
+	minCount := (p.geometry.DataRowCount() + p.countPositions()) / 2
+	confirmed := slices.DeleteFunc(slices.Clone(candidates), func(c *candidate) bool { return !c.isConfirmed || c.rank > 0 })
+	for len(forwarders) < p.countPositions() {
+		eligible := candidates
+		if len(forwarders) < p.geometry.DataRowCount() && len(confirmed) >= p.network.Quorum() {
+			eligible = confirmed
+		}
+		best := selectCandidate(eligible, divideRoundingUp(3*p.share, 2))
+		if best == nil || best.rowCount >= p.share && len(forwarders) >= minCount {
+			break
+		}
+		best.rowCount++
+		forwarders = append(forwarders, best.node)
+	}
+	return forwarders
+}
+
+// CountGuaranteedRows returns the number of half-rows, padding included, that a broadcast over all storage nodes delivers
+// even if a third of them fail. A server that holds fewer is late, and repair would only duplicate rows in transit.
+func (p Plan) CountGuaranteedRows() int {
+	return p.addPaddingRows(p.countPositions() - p.countFaults()*p.share)
+}
+
+// countGuaranteedRowsOf is CountGuaranteedRows for the result of assignRows, and never more.
+func (p Plan) countGuaranteedRowsOf(forwarders []roster.NodeID) int {
+	rowCounts := map[roster.NodeID]int{}
+	for _, node := range forwarders {
+		rowCounts[node]++
+	}
+	deliveredCount := 0
+	for _, rowCount := range slices.Sorted(maps.Values(rowCounts))[:max(0, len(rowCounts)-p.countFaults())] {
+		deliveredCount += rowCount
+	}
+	return min(p.CountGuaranteedRows(), p.addPaddingRows(deliveredCount))
+}
+
+func (p Plan) addPaddingRows(deliveredCount int) int {
+	if deliveredCount > 0 {
 		return deliveredCount + p.countPaddingRows()
 	}
 	return 0
+}
+
+// getForwardedSize returns the bytes that a forwarder sends per row.
+func (p Plan) getForwardedSize() int {
+	return p.geometry.EncodedHalfRowSize() * (len(p.network.Storage) + len(p.network.Relays))
 }
 
 func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }

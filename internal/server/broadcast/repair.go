@@ -1,8 +1,8 @@
 package broadcast
 
 import (
-	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -13,19 +13,19 @@ import (
 // Repair restores D + D/spareDivisor rows, so that one more slow forwarder delays nobody.
 const spareDivisor = 16
 
-// share is one forwarder's rows of a block.
-type share struct {
+// assignment is the state of one position.
+type assignment struct {
 	forwarder roster.NodeID
-	// isLive is false if the share has no forwarder, or if that has failed.
+	// isLive is false if the row has no forwarder, or if that has failed.
 	isLive bool
-	// reporters have lacked a row of the share in a round after assignedRound. Earlier reports may precede its rows.
+	// reporters have lacked the row in a round after assignedRound. Earlier reports may precede it.
 	reporters     roster.NodeSet
 	assignedRound int
 }
 
-// repairState tracks the shares of one block, and bounds the rows that the producer sends again.
+// repairState tracks the rows of one block, and bounds the rows that the producer sends again.
 type repairState struct {
-	shares             []share
+	assignments        []assignment          // by position
 	guaranteedRowCount int                   // see Plan.CountGuaranteedRows
 	reportCounts       map[roster.NodeID]int // a node's nth report belongs to round n
 
@@ -73,10 +73,10 @@ func (s *Sender) handleStallReport(from roster.NodeID, payload []byte) error {
 func (b *outgoingBlock) addReport(reporter roster.NodeID, heldRows *dispersalproto.RowSet) (failed []roster.NodeID) {
 	b.reportCounts[reporter]++
 	round := b.reportCounts[reporter]
-	for position := range b.rows {
-		if s := &b.shares[position/b.plan.Share]; s.isLive && round > s.assignedRound && !heldRows.Has(b.plan.getRowIndex(position)) {
-			if s.reporters[reporter] = true; len(s.reporters) > b.plan.countFaults() {
-				s.isLive, failed = false, append(failed, s.forwarder)
+	for position := range b.assignments {
+		if a := &b.assignments[position]; a.isLive && round > a.assignedRound && !heldRows.Has(b.plan.getRowIndex(position)) {
+			if a.reporters[reporter] = true; len(a.reporters) > b.plan.countFaults() {
+				a.isLive, failed = false, append(failed, a.forwarder)
 			}
 		}
 	}
@@ -91,50 +91,99 @@ func (b *outgoingBlock) getConfirmedRound() int {
 	return 0
 }
 
-// failForwarderLocked gives up the shares of forwarder in the blocks in flight from first on, or in all of them if first is nil.
+// failForwarderLocked gives up the rows of forwarder in the blocks in flight from first on, or in all of them if first is nil.
 // Links deliver in order, so one stall reveals the loss in every later block.
 func (s *Sender) failForwarderLocked(forwarder roster.NodeID, first *outgoingBlock) {
-	s.failureHeights[forwarder] = s.highestStartedHeight
+	s.forwarders.forwarders[forwarder.Index].failureHeight = s.highestStartedHeight
 	for _, block := range s.window.listInFlight(first) {
-		for index := range block.shares {
-			if block.shares[index].forwarder == forwarder {
-				block.shares[index].isLive = false
+		for position := range block.assignments {
+			if block.assignments[position].forwarder == forwarder {
+				block.assignments[position].isLive = false
 			}
 		}
 	}
 }
 
-// repairBlockLocked assigns shares without a live forwarder until the live ones suffice.
-// It prefers the nodes in reportCounts, which have just shown that they are running.
-func (s *Sender) repairBlockLocked(block *outgoingBlock, reportCounts map[roster.NodeID]int) {
-	dataRowCount, rowsByShare := block.plan.geometry.DataRowCount(), block.listShares()
-	missingCount, shareCounts := dataRowCount+divideRoundingUp(dataRowCount, spareDivisor), map[roster.NodeID]int{}
-	for index, current := range block.shares {
-		if current.isLive {
-			missingCount -= len(rowsByShare[index])
-			shareCounts[current.forwarder]++
+// handleEchoReply starts the timeout of each round that half of the forwarders have answered.
+func (s *Sender) handleEchoReply(from roster.NodeID, payload []byte) error {
+	reply, err := dispersalproto.DecodeEcho(payload)
+	if err != nil || from.Role != roster.RoleStorage {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, round := range s.forwarders.addReply(from, reply.Sequence, reply.ForwardingRate) {
+		time.AfterFunc(round.getTimeout(time.Now()), func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			if s.forwarders.expireRound(round) {
+				s.repairBlocksInFlightLocked()
+			}
+		})
+	}
+	return nil
+}
+
+// repairBlocksInFlightLocked repairs before any server has waited for a timeout. Without a quorum that would be in vain.
+func (s *Sender) repairBlocksInFlightLocked() {
+	if s.window.hasQuorum {
+		for _, block := range s.window.listInFlight(nil) {
+			s.repairBlockLocked(block, nil)
 		}
-	}
-	if missingCount <= 0 {
-		return
-	}
-	candidates, round := selectForwarders(s.peers, s.latest.Certificate), max(1, block.getConfirmedRound())
-	compareCandidates := func(left, right roster.NodeID) int {
-		return cmp.Or(s.compareFailures(left, right), min(reportCounts[right], 1)-min(reportCounts[left], 1), shareCounts[left]-shareCounts[right])
-	}
-	for index, rows := range rowsByShare {
-		if block.shares[index].isLive || missingCount <= 0 || len(rows) > block.repairBudget || len(candidates) == 0 {
-			continue
-		}
-		replacement := slices.MinFunc(candidates, compareCandidates)
-		block.shares[index] = share{forwarder: replacement, isLive: true, reporters: roster.NodeSet{}, assignedRound: round}
-		shareCounts[replacement]++
-		missingCount, block.repairBudget = missingCount-len(rows), block.repairBudget-len(rows)
-		block.assignRows(s.runtime, replacement, dispersalproto.RowsRepair, rows)
 	}
 }
 
-// compareFailures orders the failed forwarders after all other nodes. It requires the mutex.
-func (s *Sender) compareFailures(left, right roster.NodeID) int {
-	return cmp.Compare(s.failureHeights[left], s.failureHeights[right])
+// repairBlockLocked assigns the rows that have no forwarder, or a failed or silent one, until the others suffice.
+// It prefers the nodes in reportCounts, which have just shown that they are running.
+func (s *Sender) repairBlockLocked(block *outgoingBlock, reportCounts map[roster.NodeID]int) {
+	var lostPositions []int
+	rowCounts := map[roster.NodeID]int{}
+	for position, a := range slices.Backward(block.assignments) { // Rows that were never sent duplicate no late ones.
+		if a.isLive && !s.forwarders.forwarders[a.forwarder.Index].isSilent() {
+			rowCounts[a.forwarder]++
+		} else {
+			lostPositions = append(lostPositions, position)
+		}
+	}
+	dataRowCount := block.plan.geometry.DataRowCount()
+	missingCount := min(dataRowCount+divideRoundingUp(dataRowCount, spareDivisor)-len(block.assignments)+len(lostPositions), block.repairBudget)
+	if missingCount <= 0 {
+		return
+	}
+	candidates := s.listCandidatesLocked(block)
+	for _, c := range candidates {
+		if c.rowCount = rowCounts[c.node]; reportCounts[c.node] == 0 {
+			c.rank++
+		}
+	}
+	var shares shareList
+	for index := 0; index < missingCount && len(candidates) > 0; index++ {
+		position, replacement := lostPositions[index], selectCandidate(candidates, math.MaxInt)
+		block.assignments[position] = assignment{
+			forwarder: replacement.node, isLive: true, reporters: roster.NodeSet{}, assignedRound: max(1, block.getConfirmedRound()),
+		}
+		replacement.rowCount++
+		block.repairBudget--
+		shares.addRow(replacement.node, block.rows[position])
+	}
+	for _, assigned := range shares {
+		block.sendShare(s.runtime, assigned, dispersalproto.RowsRepair)
+	}
+}
+
+// listCandidatesLocked returns the connected storage nodes in random order.
+func (s *Sender) listCandidatesLocked(block *outgoingBlock) []*candidate {
+	loads := make([]int, len(s.peers.Storage))
+	for _, other := range s.window.listInFlight(nil) {
+		for _, a := range other.assignments {
+			if a.isLive && other != block {
+				loads[a.forwarder.Index] += other.plan.geometry.HalfRowSize()
+			}
+		}
+	}
+	candidates := s.forwarders.listCandidates(s.peers.SampleConnected(s.peers.Storage, len(loads)), block.plan.getForwardedSize(), s.latest.Certificate)
+	for _, c := range candidates {
+		c.load = loads[c.node.Index]
+	}
+	return candidates
 }

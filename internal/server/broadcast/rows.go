@@ -8,7 +8,6 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/ranking"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
-	"github.com/baltra/dasnet/internal/server/peerset"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/transport"
@@ -22,19 +21,26 @@ const (
 	forwardedMessageSize = 60 << 10
 )
 
-// SendRows queues encoded half-rows, which must stay unmodified, to each node. Only the first message has RowsAnnounced.
-func SendRows(runtime *service.Runtime, nodes []roster.NodeID, prefix dispersalproto.BlockPrefix, rows [][]byte) {
+// RowMessages holds the parts of KindRows messages. The queues of all links share their memory.
+type RowMessages [][][]byte
+
+// NewRowMessages divides encoded half-rows, which must stay unmodified, into messages. Only the first has RowsAnnounced.
+func NewRowMessages(prefix dispersalproto.BlockPrefix, rows [][]byte) (messages RowMessages) {
 	messageSize := forwardedMessageSize
 	if prefix.Flags&dispersalproto.RowsAssigned != 0 {
 		messageSize = assignedMessageSize
 	}
-	var messages [][][]byte
 	for batch := range slices.Chunk(rows, max(1, messageSize/prefix.Header.Commitment.Geometry().EncodedHalfRowSize())) {
 		messages = append(messages, append([][]byte{prefix.Encode()}, batch...))
 		prefix.Flags &^= dispersalproto.RowsAnnounced
 	}
+	return messages
+}
+
+// Send queues the messages to each of nodes.
+func (m RowMessages) Send(runtime *service.Runtime, nodes ...roster.NodeID) {
 	for _, node := range nodes {
-		for _, parts := range messages {
+		for _, parts := range m {
 			if !runtime.Mesh.Send(node, dispersalproto.KindRows, transport.PriorityLow, parts...) {
 				runtime.CountDrop("rows_not_queued")
 			}
@@ -61,35 +67,42 @@ func (b encodedBlock) newPrefix(flags dispersalproto.RowFlags) dispersalproto.Bl
 	return dispersalproto.BlockPrefix{Header: b.header, Flags: flags, PaddingProof: b.paddingProof}
 }
 
-func (b encodedBlock) listShares() [][][]byte {
-	return slices.Collect(slices.Chunk(b.rows, b.plan.Share))
+// share is the rows of one block that one storage node forwards.
+type share struct {
+	forwarder roster.NodeID
+	rows      [][]byte
 }
 
-// assignRows tells forwarder to send rows to every server.
-func (b encodedBlock) assignRows(runtime *service.Runtime, forwarder roster.NodeID, flags dispersalproto.RowFlags, rows [][]byte) {
-	SendRows(runtime, []roster.NodeID{forwarder}, b.newPrefix(flags|dispersalproto.RowsAssigned), rows)
-}
+// shareList is in the order of each forwarder's first row.
+type shareList []share
 
-// selectForwarders returns the connected storage nodes in random order, the
-// signers of latest first. They answered fastest for that block, whereas a
-// paused node stays connected until its link times out. latest may be nil.
-func selectForwarders(peers peerset.Set, latest header.Certificate) []roster.NodeID {
-	var signers, others []roster.NodeID
-	for _, node := range peers.SampleConnected(peers.Storage, len(peers.Storage)) {
-		if latest.HasSigner(node.Index) {
-			signers = append(signers, node)
-		} else {
-			others = append(others, node)
-		}
+func (l *shareList) addRow(forwarder roster.NodeID, row []byte) {
+	index := slices.IndexFunc(*l, func(s share) bool { return s.forwarder == forwarder })
+	if index < 0 {
+		index, *l = len(*l), append(*l, share{forwarder: forwarder})
 	}
-	return append(signers, others...)
+	(*l)[index].rows = append((*l)[index].rows, row)
+}
+
+// listShares groups the result of Plan.assignRows. The largest shares come first, because they take longest.
+func (b encodedBlock) listShares(forwarders []roster.NodeID) (shares shareList) {
+	for position, forwarder := range forwarders {
+		shares.addRow(forwarder, b.rows[position])
+	}
+	slices.SortStableFunc(shares, func(left, right share) int { return len(right.rows) - len(left.rows) })
+	return shares
+}
+
+// sendShare tells a forwarder to send its rows to every server.
+func (b encodedBlock) sendShare(runtime *service.Runtime, assigned share, flags dispersalproto.RowFlags) {
+	NewRowMessages(b.newPrefix(flags|dispersalproto.RowsAssigned), assigned.rows).Send(runtime, assigned.forwarder)
 }
 
 // Republish broadcasts a recovered block from a server, without a window or repair. The caller keeps ownership of extended.
 // The header determines each share's forwarder, which forwards a row once, so several servers may republish one block.
 func Republish(runtime *service.Runtime, blockHeader header.Header, extended *square.Square) {
 	block := encodeBlock(runtime.Network, blockHeader, extended)
-	shares, ranked := block.listShares(), ranking.RankStorageNodes(len(runtime.Network.Storage), blockHeader.Hash(), 0)
+	shares, ranked := slices.Collect(slices.Chunk(block.rows, block.plan.share)), ranking.RankStorageNodes(len(runtime.Network.Storage), blockHeader.Hash(), 0)
 	slices.Reverse(ranked) // The first ones collect the block.
 	shares = shares[:min(len(shares), len(ranked))]
 	isUnreachable := func(node roster.NodeID) bool { return node == runtime.Self || !runtime.Mesh.IsConnected(node) }
@@ -102,7 +115,7 @@ func Republish(runtime *service.Runtime, blockHeader header.Header, extended *sq
 			}
 			forwarder, spares = spares[0], spares[1:]
 		}
-		block.assignRows(runtime, forwarder, dispersalproto.RowsRepair, rows)
+		block.sendShare(runtime, share{forwarder: forwarder, rows: rows}, dispersalproto.RowsRepair)
 	}
 }
 
@@ -110,6 +123,6 @@ func Republish(runtime *service.Runtime, blockHeader header.Header, extended *sq
 func PushBlock(runtime *service.Runtime, nodes []roster.NodeID, blockHeader header.Header, extended *square.Square) {
 	if len(nodes) > 0 {
 		block := encodeBlock(runtime.Network, blockHeader, extended)
-		SendRows(runtime, nodes, block.newPrefix(dispersalproto.RowsRepair), block.rows[:extended.Geometry().DataRowCount()])
+		NewRowMessages(block.newPrefix(dispersalproto.RowsRepair), block.rows[:extended.Geometry().DataRowCount()]).Send(runtime, nodes...)
 	}
 }

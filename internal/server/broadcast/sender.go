@@ -4,7 +4,6 @@
 package broadcast
 
 import (
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -41,11 +40,10 @@ type Sender struct {
 	// It receives each verified header that raises the latest certificate above previousHeight.
 	OnOtherCertificate func(certified header.Header, previousHeight uint64)
 
-	mutex  sync.Mutex
-	window window
-	latest ledger.Record // highest certified; zero if none
-	// failureHeights holds the highestStartedHeight at which each forwarder failed, until it signs a higher block.
-	failureHeights       map[roster.NodeID]uint64
+	mutex                sync.Mutex
+	window               window
+	latest               ledger.Record // highest certified; zero if none
+	forwarders           forwarderTable
 	highestStartedHeight uint64
 }
 
@@ -57,6 +55,8 @@ type outgoingBlock struct {
 	// record and rootList are the payloads of each attempt.
 	record, rootList []byte
 
+	// sequence is that of its echo requests, once it has started.
+	sequence  uint64
 	phase     phase
 	creditors roster.NodeSet // the storage nodes that have returned its credit
 }
@@ -67,12 +67,13 @@ type outgoingBlock struct {
 func NewSender(runtime *service.Runtime, onCertificate func(header.Header, header.Certificate)) *Sender {
 	s := &Sender{
 		runtime: runtime, peers: peerset.New(runtime.Mesh, runtime.Network), onCertificate: onCertificate,
-		window: newWindow(runtime.Network), failureHeights: map[roster.NodeID]uint64{},
+		window: newWindow(runtime.Network), forwarders: newForwarderTable(runtime.Network),
 	}
 	runtime.Mesh.Handle(dispersalproto.KindRecord, dispersalproto.MaxRecordMessageSize, s.handleRecord)
 	runtime.Mesh.Handle(dispersalproto.KindStallReport, dispersalproto.MaxRowSelectionSize, s.handleStallReport)
 	runtime.Mesh.Handle(dispersalproto.KindBlockCredit, dispersalproto.HashMessageSize, dispersalproto.NewHashHandler(s.handleBlockCredit))
 	runtime.Mesh.Handle(dispersalproto.KindRelayCredit, dispersalproto.RelayCreditSize, s.handleRelayCredit)
+	runtime.Mesh.Handle(dispersalproto.KindEchoReply, dispersalproto.EchoSize, s.handleEchoReply)
 	runtime.Mesh.OnLinkChange(s.handleLinkChange)
 	return s
 }
@@ -126,10 +127,11 @@ func (s *Sender) SetLatestCertificate(blockHeader header.Header, certificate hea
 }
 
 func (s *Sender) recordCertificateLocked(blockHeader header.Header, certificate header.Certificate, now time.Time) {
+	if block := s.window.findBlock(blockHeader.Hash()); block != nil {
+		s.forwarders.certifiedSequence = max(s.forwarders.certifiedSequence, block.sequence)
+	}
 	s.window.removeBlock(blockHeader.Hash(), now)
-	maps.DeleteFunc(s.failureHeights, func(node roster.NodeID, height uint64) bool {
-		return blockHeader.Height > height && certificate.HasSigner(node.Index)
-	})
+	s.forwarders.recordCertificate(blockHeader.Height, certificate)
 	if blockHeader.Height > s.latest.Header.Height {
 		s.latest = ledger.Record{Header: blockHeader, Certificate: certificate}
 	}
@@ -159,19 +161,23 @@ func (s *Sender) updateWindow(update func(now time.Time)) {
 // sendBlockLocked writes only to the forwarders, which pass the header on, and to the holders of the root list.
 func (s *Sender) sendBlockLocked(block *outgoingBlock, now time.Time) {
 	s.runtime.RecordStage("dispersed", block.header.Height)
-	forwarders, shares := selectForwarders(s.peers, s.latest.Certificate), block.listShares()
-	slices.SortStableFunc(forwarders, s.compareFailures)
+	forwarders, recipients := block.plan.assignRows(s.listCandidatesLocked(block)), roster.NodeSet{}
 	s.highestStartedHeight = max(s.highestStartedHeight, block.header.Height)
 	block.renewBudget(now)
-	block.shares, block.guaranteedRowCount = make([]share, len(shares)), block.plan.CountGuaranteedRows(len(forwarders))
-	for index := range min(len(shares), len(forwarders)) {
-		block.shares[index] = share{forwarder: forwarders[index], isLive: true, reporters: roster.NodeSet{}}
+	block.assignments, block.guaranteedRowCount = make([]assignment, len(block.rows)), block.plan.countGuaranteedRowsOf(forwarders)
+	for position, forwarder := range forwarders {
+		block.assignments[position], recipients[forwarder] = assignment{forwarder: forwarder, isLive: true, reporters: roster.NodeSet{}}, true
+	}
+	block.sequence = s.forwarders.startRound(recipients, now)
+	echoRequest := dispersalproto.Echo{Sequence: block.sequence}.Encode()
+	for index, assigned := range block.listShares(forwarders) {
 		var flags dispersalproto.RowFlags
 		if index < announcerCount {
 			flags = dispersalproto.RowsAnnounced
 		}
-		s.runtime.Mesh.Send(forwarders[index], dispersalproto.KindRecord, transport.PriorityBatched, block.record)
-		block.assignRows(s.runtime, forwarders[index], flags, shares[index])
+		s.runtime.Mesh.Send(assigned.forwarder, dispersalproto.KindRecord, transport.PriorityBatched, block.record)
+		s.runtime.Mesh.Send(assigned.forwarder, dispersalproto.KindEchoRequest, transport.PriorityLowDeferred, echoRequest)
+		block.sendShare(s.runtime, assigned, flags)
 	}
 	if block.isRetry {
 		s.peers.SendControl(s.peers.ListConnected(), dispersalproto.KindRecord, block.record)
@@ -210,14 +216,17 @@ func (s *Sender) handleLinkChange(peer roster.NodeID, connected bool) {
 			s.window.setRelayCredit(peer, true)
 			return
 		}
-		for _, block := range s.window.blocks {
-			block.renewalTime = time.Time{}
+		if peer.Role != roster.RoleStorage {
+			return
 		}
-		if !connected && s.window.hasQuorum { // Servers then wait for no timeout.
-			s.failForwarderLocked(peer, nil)
-			for _, block := range s.window.listInFlight(nil) {
-				s.repairBlockLocked(block, nil)
+		for _, block := range s.window.blocks {
+			if block.renewalTime = (time.Time{}); !connected && !s.window.hasQuorum {
+				block.guaranteedRowCount = 0 // More than a third of the links have lost their rows.
 			}
+		}
+		if s.forwarders.resetLink(peer); !connected && s.window.hasQuorum {
+			s.failForwarderLocked(peer, nil)
+			s.repairBlocksInFlightLocked()
 		}
 	})
 }

@@ -167,7 +167,7 @@ func TestFullQueueDropsTheNewBlockInsteadOfStartingOne(t *testing.T) {
 }
 
 func TestProducerSendsOnlyToForwardersAndHoldersOfTheRootList(t *testing.T) {
-	for deadCount, expectedRowCount := range map[int]int{0: 320, 66: 268} {
+	for deadCount, expectedRowCount := range map[int]int{0: 320, 66: 288} {
 		runFixture(t, 200, 64, func(t *testing.T, f *fixture) {
 			for _, node := range f.peers.Storage[:deadCount] {
 				f.disconnected[node] = true

@@ -83,7 +83,7 @@ func newDownload(table *Table, blockHeader header.Header, source origin, now tim
 		wake: make(chan struct{}, 1), unavailable: make(chan struct{}), done: make(chan struct{}), creationSlot: make(chan struct{}, 1),
 		initialReleasedBytes: table.decoders.releasedBytes.Load(),
 		countRefusal:         sync.OnceFunc(func() { table.Runtime.CountDrop("block_rate_limit") }),
-		progress:             newProgress(geometry, broadcast.NewPlan(network, geometry).CountGuaranteedRows(len(network.Storage)), now),
+		progress:             newProgress(geometry, broadcast.NewPlan(network, geometry).CountGuaranteedRows(), now),
 	}
 	d.ctx, d.cancel = context.WithCancel(table.Tasks.Context())
 	return d

@@ -115,11 +115,8 @@ func (p *decoderPool) getActivity(waiting *Download, start, now time.Time) activ
 		result.lastBlocked = now
 	}
 	for _, d := range slices.Concat(p.holders, p.finished) {
-		if lastRow := d.getProgress().lastBroadcast; lastRow.After(start) {
-			result.lastRow = selectLaterTime(result.lastRow, lastRow)
-			if d.header.Height <= waiting.header.Height {
-				result.lastLowerRow = selectLaterTime(result.lastLowerRow, lastRow)
-			}
+		if lastRow := d.getProgress().lastBroadcast; lastRow.After(start) && d.header.Height <= waiting.header.Height {
+			result.lastLowerRow = selectLaterTime(result.lastLowerRow, lastRow)
 		}
 	}
 	return result

@@ -55,7 +55,7 @@ const (
 // progress is the state machine of one download. It reads no clock and performs no I/O.
 type progress struct {
 	geometry square.Geometry
-	// guaranteedRowCount is the result of broadcast.Plan.CountGuaranteedRows for the whole roster.
+	// guaranteedRowCount is the result of broadcast.Plan.CountGuaranteedRows.
 	guaranteedRowCount int
 
 	state state

@@ -39,7 +39,7 @@ func TestBacklogPostponesAStallOnlyWithinItsLimit(t *testing.T) {
 		expected time.Duration
 	}{
 		"no rows":                    {0, activity{}, 2 * testTimeout},
-		"rows of a higher height":    {1, activity{lastRow: after(time.Second)}, 2 * testTimeout},
+		"no further rows":            {1, activity{}, 2 * testTimeout},
 		"rows of a lower height":     {1, activity{lastLowerRow: after(time.Second)}, time.Second + 2*testTimeout},
 		"endless lower heights":      {1, activity{lastLowerRow: after(time.Hour)}, maxBacklogDelay},
 		"a window of lower heights":  {0, activity{lastLowerRow: after(time.Hour), hasReleasedWindow: true}, maxOverloadDelay},
@@ -47,7 +47,7 @@ func TestBacklogPostponesAStallOnlyWithinItsLimit(t *testing.T) {
 		"links wait endlessly":       {0, activity{lastBlocked: after(time.Hour)}, maxOverloadDelay},
 		"links wait for its decoder": {1, activity{lastBlocked: after(time.Hour)}, 2 * testTimeout},
 		"guaranteed rows":            {12, activity{}, testTimeout},
-		"endless other blocks":       {12, activity{lastRow: after(time.Hour)}, maxTimeoutExtensions * testTimeout},
+		"endless other blocks":       {12, activity{lastLowerRow: after(time.Hour)}, maxTimeoutExtensions * testTimeout},
 	} {
 		if actual := newTestProgress(test.rowCount).getRoundTime(test.others, testTimeout, false).Sub(testStart); actual != test.expected {
 			t.Errorf("%s: the first round is due after %v, expected %v", name, actual, test.expected)
@@ -62,11 +62,10 @@ func TestResumedBroadcastPostponesTheNextRoundOnlyWithinItsLimit(t *testing.T) {
 		others   activity
 		expected time.Duration
 	}{
-		"rows before the stall":   {1, activity{lastLowerRow: after(time.Second - time.Millisecond)}, time.Second + testTimeout},
-		"rows of a higher height": {1, activity{lastRow: after(2 * time.Second)}, time.Second + testTimeout},
-		"rows of a lower height":  {1, activity{lastLowerRow: after(2 * time.Second)}, 2*time.Second + 2*testTimeout},
-		"endless lower heights":   {1, activity{lastLowerRow: after(time.Hour)}, maxBacklogDelay},
-		"guaranteed rows":         {12, activity{lastLowerRow: after(time.Hour)}, time.Second + testTimeout},
+		"rows before the stall":  {1, activity{lastLowerRow: after(time.Second - time.Millisecond)}, time.Second + testTimeout},
+		"rows of a lower height": {1, activity{lastLowerRow: after(2 * time.Second)}, 2*time.Second + 2*testTimeout},
+		"endless lower heights":  {1, activity{lastLowerRow: after(time.Hour)}, maxBacklogDelay},
+		"guaranteed rows":        {12, activity{lastLowerRow: after(time.Hour)}, time.Second + testTimeout},
 	} {
 		p := newTestProgress(test.rowCount)
 		p.beginRound(after(time.Second), testTimeout)

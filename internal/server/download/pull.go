@@ -96,7 +96,7 @@ func (d *Download) reportUnavailable(record ledger.Record) {
 func (d *Download) sendMisencodedRow() {
 	if row, peers := d.EncodeRows(1), d.table.Peers; row != nil {
 		prefix := dispersalproto.BlockPrefix{Header: d.header, Flags: dispersalproto.RowsRepair}
-		broadcast.SendRows(d.table.Runtime, peers.SampleConnected(peers.Relays, 1), prefix, [][]byte{row})
+		broadcast.NewRowMessages(prefix, [][]byte{row}).Send(d.table.Runtime, peers.SampleConnected(peers.Relays, 1)...)
 	}
 }
 

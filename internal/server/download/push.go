@@ -2,12 +2,11 @@ package download
 
 import (
 	"bytes"
-	"slices"
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/roster"
-	"github.com/baltra/dasnet/internal/server/broadcast"
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
+	"github.com/baltra/dasnet/internal/server/forwarding"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/transport"
 )
@@ -56,8 +55,7 @@ func (d *Download) addPushedRows(from roster.NodeID, message dispersalproto.Bloc
 	return nil
 }
 
-// forwardRows sends the valid ones of rows to every server. It needs no decoder, so it never waits for memory.
-// Relays come first: they have three more hops to go, and are idle while storage nodes forward.
+// forwardRows queues the valid ones of rows for every server. It needs no decoder, so it never waits for memory.
 func (d *Download) forwardRows(from roster.NodeID, prefix dispersalproto.BlockPrefix, rows []square.HalfRow, encodedRows [][]byte) {
 	var forwarded [][]byte
 	for index, row := range rows {
@@ -68,19 +66,14 @@ func (d *Download) forwardRows(from roster.NodeID, prefix dispersalproto.BlockPr
 	if len(forwarded) == 0 {
 		return
 	}
-	runtime, recipients := d.table.Runtime, d.table.Peers.ListConnected()
-	slices.Reverse(recipients)
 	var announcement []byte
 	if prefix.Flags&dispersalproto.RowsAnnounced != 0 && from.Role == roster.RoleProducer {
 		if record, found := d.table.Ledger.Get(d.hash); found {
 			announcement = dispersalproto.EncodeRecord(record)
 		}
 	}
-	for index := 0; index < len(recipients) && announcement != nil; index++ {
-		runtime.Mesh.Send(recipients[index], dispersalproto.KindRecord, transport.PriorityBatched, announcement)
-	}
 	prefix.Flags &= dispersalproto.RowsRepair
-	broadcast.SendRows(runtime, recipients, prefix, forwarded)
+	d.table.forwarder.Add(forwarding.Batch{Prefix: prefix, Rows: forwarded, Announcement: announcement, BlockTime: d.creationTime})
 }
 
 // reserveForwarding reports whether this node should forward a verified row.

@@ -62,8 +62,8 @@ func (e *stallEstimator) getTimeout(blockLength int) time.Duration {
 
 // activity describes the broadcasts that this node has received since a download started.
 type activity struct {
-	// lastLowerRow and lastRow are the latest new rows up to the download's height, and of any height.
-	lastLowerRow, lastRow time.Time
+	// lastLowerRow is the latest new row up to the download's height.
+	lastLowerRow time.Time
 	// lastBlocked is when rows last waited for decoder memory.
 	lastBlocked time.Time
 	// hasReleasedWindow means that the blocks which have released their decoders fill a dispersal window.
@@ -81,9 +81,9 @@ func (p *progress) getStallTime(others activity, timeout time.Duration) time.Tim
 		}
 		return p.start.Add(min(lastData.Sub(p.start)+2*timeout, maxDelay))
 	}
-	// Faulty forwarders may hold the remaining rows, and the others keep delivering later blocks.
+	// Faulty forwarders may hold the remaining rows. Rows of later blocks do not count, because forwarders send the oldest block first.
 	maxWait := max(maxTimeoutExtensions*timeout, p.guaranteedTime.Sub(p.start))
-	wait := selectLaterTime(others.lastRow, p.lastData).Sub(p.guaranteedTime) + timeout
+	wait := selectLaterTime(others.lastLowerRow, p.lastData).Sub(p.guaranteedTime) + timeout
 	return selectLaterTime(p.guaranteedTime.Add(min(wait, maxWait)), p.start.Add(timeout))
 }
 

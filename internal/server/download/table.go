@@ -22,6 +22,7 @@ import (
 	"github.com/baltra/dasnet/internal/server/blockcache"
 	"github.com/baltra/dasnet/internal/server/blocklimit"
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
+	"github.com/baltra/dasnet/internal/server/forwarding"
 	"github.com/baltra/dasnet/internal/server/peerset"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/square"
@@ -71,6 +72,7 @@ type Table struct {
 	Config
 	metrics struct{ pullRounds, pulledBytes prometheus.Counter }
 
+	forwarder        *forwarding.Queue
 	stall            stallEstimator
 	decoders         decoderPool
 	credit           relayCredit
@@ -87,6 +89,7 @@ type Table struct {
 func NewTable(config Config) *Table {
 	t := &Table{
 		Config:           config,
+		forwarder:        forwarding.NewQueue(config.Runtime, config.Peers),
 		decoders:         decoderPool{account: config.Runtime.Budgets.Get(budget.Decoders), changed: make(chan struct{})},
 		backgroundRounds: rate.NewLimiter(backgroundRoundRate, backgroundRoundBurst),
 		decodeSlots:      semaphore.NewWeighted(maxConcurrentDecodes),
@@ -101,6 +104,8 @@ func NewTable(config Config) *Table {
 		func() float64 { return float64(t.Count()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "dasnet_dispersal_decoder_bytes", Help: "Padded length of the blocks that have a decoder."},
 		func() float64 { return float64(t.decoders.countBytes()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "dasnet_dispersal_forwarding_bytes_per_second", Help: "Measured rate at which a storage node forwards rows; 0 if unknown."},
+		func() float64 { return float64(t.forwarder.GetRate()) })
 
 	const maxPushSize = dispersalproto.MaxBlockPrefixSize + dispersalproto.MaxBodySize
 	mesh := t.Runtime.Mesh
