@@ -67,6 +67,7 @@ func New(runtime *service.Runtime, replica *dispersal.Replica, records *catalog.
 		clients: newClientTable(handlers.Subscribe, runtime.CountDrop), monitors: newMonitorTable(len(runtime.Network.Relays)),
 		outboxLimit: outbox.NewLimit(runtime.Budgets.Get(budget.Outboxes), func() { runtime.CountDrop("client_not_reading") }),
 	}
+	f.outboxLimit.Pacer = runtime.GetPacer()
 	f.sessionContext, f.endSessions = context.WithCancel(context.Background())
 	f.clients.registerMetrics(runtime.Metrics)
 	return f
