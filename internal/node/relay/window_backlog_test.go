@@ -135,8 +135,8 @@ func TestBlocksOfABacklogShareTheirWrites(t *testing.T) {
 		time.Sleep(200 * time.Millisecond)
 		client.writeCount.Store(0)
 		initialCount := links.countWrites(validPath.Middle, validPath.Entry) + 1 // The middle has yet to forward the first block.
-		// If all pushes arrived at the same instant, a step could split the frames of their writes.
-		c.Hub.SetConditions(transporttest.Conditions{Slow: c.Relays[len(c.Relays)-1:], SlowDelay: 5 * time.Millisecond})
+		// If all writes arrived at the same instant, their frames could be handled in the order of the heights.
+		c.Hub.SetConditions(transporttest.Conditions{BitsPerSecond: 100e6})
 		links.injectFrames(links.stopDropping()...)
 		time.Sleep(500 * time.Millisecond) // The heartbeat that follows a delivery leaves later.
 		for _, block := range blocks {
