@@ -15,7 +15,7 @@ const (
 	// Differences in the time to forward one row do not count below minRowTime.
 	minRowTime = 25 * time.Millisecond
 	// rateRecoveryFactor raises a node's rate with each block of which it gets no row, so that it is measured again.
-	rateRecoveryFactor = 1.05
+	rateRecoveryFactor = 1.02
 
 	// minEchoTimeout exceeds the difference between any two round trips on Earth.
 	minEchoTimeout = 300 * time.Millisecond
@@ -133,16 +133,18 @@ func (t *forwarderTable) getEvenRate() float64 {
 type candidate struct {
 	node roster.NodeID
 	// A node gets rows only when those of lower rank have their limit.
-	rank    uint64
-	rowTime time.Duration
+	rank uint64
+	// rowTime is how long it takes to forward one row, and receiveTime to receive the block.
+	rowTime, receiveTime time.Duration
 	// rowCount counts its rows of this block, and load its bytes of the other blocks in flight.
 	rowCount, load int
 	// isConfirmed means that it has signed the latest certified block, or answered its echo request.
 	isConfirmed bool
 }
 
-// listCandidates ranks silent nodes after failed ones, and those after all others. forwardedSize is the bytes that forwarding one row takes.
-func (t *forwarderTable) listCandidates(nodes []roster.NodeID, forwardedSize int, latest header.Certificate) []*candidate {
+// listCandidates ranks silent nodes after failed ones, and those after all others.
+func (t *forwarderTable) listCandidates(nodes []roster.NodeID, plan Plan, latest header.Certificate) []*candidate {
+	serverCount := len(plan.network.Storage) + len(plan.network.Relays)
 	evenRate, candidates := t.getEvenRate(), make([]*candidate, len(nodes))
 	for index, node := range nodes {
 		f := &t.forwarders[node.Index]
@@ -152,11 +154,17 @@ func (t *forwarderTable) listCandidates(nodes []roster.NodeID, forwardedSize int
 			c.rank = 1 << 63
 		}
 		if rate := min(cmp.Or(f.rate, evenRate), evenRate); rate > 0 {
-			c.rowTime = max(minRowTime, time.Duration(min(float64(forwardedSize)/rate, 3600)*float64(time.Second)))
+			c.rowTime = max(minRowTime, time.Duration(min(float64(plan.geometry.EncodedHalfRowSize()*serverCount)/rate, 3600)*float64(time.Second)))
 		}
+		c.receiveTime = c.rowTime * time.Duration(plan.geometry.DataRowCount()) / time.Duration(serverCount)
 		candidates[index] = c
 	}
 	return candidates
+}
+
+// getFinishTime returns when the node could vote if it got one more row.
+func (c *candidate) getFinishTime() time.Duration {
+	return c.receiveTime + c.rowTime*time.Duration(c.rowCount+1)
 }
 
 // selectCandidate returns the node that would finish one more row first, or nil if each has maxRowCount rows.
@@ -164,7 +172,7 @@ func selectCandidate(candidates []*candidate, maxRowCount int) (best *candidate)
 	for _, c := range candidates {
 		if c.rowCount < maxRowCount && (best == nil || cmp.Or(
 			cmp.Compare(c.rank, best.rank),
-			cmp.Compare(c.rowTime*time.Duration(c.rowCount+1), best.rowTime*time.Duration(best.rowCount+1)),
+			cmp.Compare(c.getFinishTime(), best.getFinishTime()),
 			cmp.Compare(c.load, best.load),
 		) < 0) {
 			best = c

@@ -62,8 +62,8 @@ func TestSlowNodesGetFewerRowsEvenIfEveryVoteIsNeeded(t *testing.T) {
 			t.Errorf("the groups got %d, %d and %d rows, up to %d each; expected 0, 2, 286 and 3", slowestCount, slowCount, otherCount, maxCount)
 		}
 		for height := uint64(2); len(f.rows[slowest[0]]) == 0; height++ {
-			if f.Cancel(f.disperseBlock(height, extended, 0).Hash()); height == 30 {
-				t.Fatal("the slowest node got no row of 30 blocks, so it is never measured again")
+			if f.Cancel(f.disperseBlock(height, extended, 0).Hash()); height == 80 {
+				t.Fatal("the slowest node got no row of 80 blocks, so it is never measured again")
 			}
 		}
 	})

@@ -93,9 +93,4 @@ func (p Plan) addPaddingRows(deliveredCount int) int {
 	return 0
 }
 
-// getForwardedSize returns the bytes that a forwarder sends per row.
-func (p Plan) getForwardedSize() int {
-	return p.geometry.EncodedHalfRowSize() * (len(p.network.Storage) + len(p.network.Relays))
-}
-
 func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }

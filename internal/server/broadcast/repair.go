@@ -181,7 +181,7 @@ func (s *Sender) listCandidatesLocked(block *outgoingBlock) []*candidate {
 			}
 		}
 	}
-	candidates := s.forwarders.listCandidates(s.peers.SampleConnected(s.peers.Storage, len(loads)), block.plan.getForwardedSize(), s.latest.Certificate)
+	candidates := s.forwarders.listCandidates(s.peers.SampleConnected(s.peers.Storage, len(loads)), block.plan, s.latest.Certificate)
 	for _, c := range candidates {
 		c.load = loads[c.node.Index]
 	}
