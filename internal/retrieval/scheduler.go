@@ -83,6 +83,7 @@ type scheduler struct {
 	unprobed          []roster.NodeID
 	pendingProbeCount int
 	probesPerShard    int
+	probeRoundCount   int
 	probeRoundStart   time.Time
 
 	holders        []*holder
@@ -180,7 +181,7 @@ func (s *scheduler) takeProbeRound(shards uint32) []roster.NodeID {
 // servers if the known holders do not suffice.
 func (s *scheduler) startRequests(ctx context.Context) {
 	hedgeDelay := s.fetcher.health.getHedgeDelay()
-	expectsProbes := s.pendingProbeCount > 0 && time.Since(s.probeRoundStart) < hedgeDelay
+	expectsProbes := s.pendingProbeCount > 0 && time.Since(s.probeRoundStart) < s.getProbeDelay(hedgeDelay)
 	expectedShards, overdueShards := s.classifyTransfers(hedgeDelay)
 	for bits.OnesCount32(expectedShards) < s.job.requiredCount {
 		chosen, shardIndex := s.chooseTransfer(s.job.usableShards&^expectedShards, overdueShards, expectsProbes)
@@ -194,6 +195,15 @@ func (s *scheduler) startRequests(ctx context.Context) {
 		s.startTransfer(ctx, chosen, shardIndex)
 		expectedShards |= 1 << shardIndex
 	}
+}
+
+// getProbeDelay returns how long the next round waits for the pending probes. For a reader it quadruples with each
+// round, because each probe of a new server is a handshake, which makes an overloaded reader or server later still.
+func (s *scheduler) getProbeDelay(hedgeDelay time.Duration) time.Duration {
+	if s.fetcher.isServer {
+		return hedgeDelay
+	}
+	return min(hedgeDelay<<(2*max(s.probeRoundCount-1, 0)), maxHedgeDelay)
 }
 
 // classifyTransfers returns the shards that are verified or on schedule, and
@@ -258,6 +268,7 @@ func (s *scheduler) startProbeRound(ctx context.Context, missingShards uint32) {
 		})
 	}
 	s.pendingProbeCount += len(round)
+	s.probeRoundCount++
 	s.probeRoundStart = time.Now()
 }
 

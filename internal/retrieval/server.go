@@ -59,9 +59,10 @@ func Serve(mesh transport.Mesh, source Source) {
 		})
 	}
 	for kind := KindGetJointCertificate; kind <= KindReadCells; kind++ {
+		options.IsBulk = kind >= KindReadRootList
 		handleKind(kind, options)
 	}
-	options.Wait = newHeadWatcher(source).waitForBlock
+	options.IsBulk, options.Wait = false, newHeadWatcher(source).waitForBlock
 	handleKind(KindWatchCertified, options)
 }
 

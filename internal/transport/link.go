@@ -112,6 +112,9 @@ func newLink(ctx context.Context, session *session, endpoint *endpoint, pool *re
 	if endpoint.role == roster.RoleRelay && session.peer.Role == roster.RoleRelay {
 		l.maxBatchSize, l.records.recordsPerRead = relayBatchSize, relayRecordsPerRead
 	}
+	if session.isAnonymous() {
+		l.records.recordsPerRead, l.served.quotaToken = 1, make(chan struct{}, 1)
+	}
 	l.writer = serialTask{pool: &endpoint.writers, run: l.writeFrames}
 	l.bulk.handler = serialTask{pool: &endpoint.bulkHandlers, run: l.handleBulkMessages}
 	l.served.pool, l.served.lastRequestAt = pool, time.Now()

@@ -42,6 +42,8 @@ type requestPool struct {
 	replyBytes   atomic.Int64
 	// reclaimReplyBytes, if set, is called when a reply would exceed the limit.
 	reclaimReplyBytes func()
+	// quota, if set, runs the requests with RequestOptions.IsBulk in place of handlerSlots.
+	quota *readerQuota
 }
 
 func newRequestPool(limits requestLimits) *requestPool {
@@ -51,6 +53,8 @@ func newRequestPool(limits requestLimits) *requestPool {
 // servedRequests is one link's share of a requestPool.
 type servedRequests struct {
 	pool *requestPool
+	// quotaToken is held by the link's one request that waits or runs in pool.quota.
+	quotaToken chan struct{}
 
 	mutex         sync.Mutex
 	pending       map[uint32]context.CancelFunc
@@ -166,7 +170,8 @@ func (l *link) startRequest(request frameHeader, payload []byte) error {
 	if err != nil {
 		return err
 	}
-	wait, waitCtx := l.endpoint.requestRoutes[request.kind].Load().Wait, ctx
+	route := l.endpoint.requestRoutes[request.kind].Load()
+	wait, waitCtx := route.Wait, ctx
 	if wait != nil {
 		waitCtx = l.served.replaceWait(ctx)
 	}
@@ -175,20 +180,19 @@ func (l *link) startRequest(request frameHeader, payload []byte) error {
 		if wait != nil {
 			wait(waitCtx, payload)
 		}
-		select {
-		case l.served.pool.handlerSlots <- struct{}{}:
-			l.answerRequest(ctx, request, payload)
-			<-l.served.pool.handlerSlots
-		case <-ctx.Done():
+		if quota := l.served.pool.quota; quota != nil && route.IsBulk {
+			quota.runHandler(ctx, l.served.quotaToken, func() int { return l.answerRequest(ctx, request, payload) })
+			return
 		}
+		runWithSlot(ctx, l.served.pool.handlerSlots, func() { l.answerRequest(ctx, request, payload) })
 	})
 	return nil
 }
 
-func (l *link) answerRequest(ctx context.Context, request frameHeader, payload []byte) {
+func (l *link) answerRequest(ctx context.Context, request frameHeader, payload []byte) (replySize int) {
 	reply, err := l.endpoint.requestRoutes[request.kind].Load().handler(ctx, l.peer, payload)
 	if ctx.Err() != nil {
-		return
+		return 0
 	}
 	if err == nil {
 		err = l.sendReply(request, reply)
@@ -197,7 +201,9 @@ func (l *link) answerRequest(ctx context.Context, request frameHeader, payload [
 	}
 	if err != nil {
 		l.sendFailure(request, err)
+		return 0
 	}
+	return len(reply)
 }
 
 // sendReply queues reply and charges it to the pool until it is sent.
