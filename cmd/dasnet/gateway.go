@@ -57,6 +57,7 @@ func newGatewayCommand() *cobra.Command {
 			if options.RollupRecordFile, err = gateway.GetRollupRecordPath(config.HTTPAddress); err != nil {
 				gateway.WarnOfMissingRollupRecord(config.Logger, err)
 			}
+			service.LimitMemory()
 			return gateway.Run(command.Context(), config, options)
 		},
 	}

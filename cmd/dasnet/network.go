@@ -60,7 +60,7 @@ order given; the same inputs always give the same file. If --force replaces a
 file of the same name or ID, the keys must stay the same, and omitted flags keep
 that file's values. Its addresses stay too, unless a member file was printed by
 "dasnet network member" and the parameters do not change.`,
-		Example: "  dasnet network create --name testnet --output network.toml members/",
+		Example: "  dasnet network create --name testnet --output network.toml members/\n  dasnet network create --name mainnet --limits large members/",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
 			network, addressReport, err := options.assembleNetwork(command, paths)
@@ -91,7 +91,7 @@ that file's values. Its addresses stay too, unless a member file was printed by
 // assembleNetwork also returns a line for each member whose file disagrees with the replaced network file.
 func (f *networkCreateFlags) assembleNetwork(command *cobra.Command, memberPaths []string) (*roster.Network, []string, error) {
 	files, err := roster.LoadMemberFiles(memberPaths)
-	if err != nil {
+	if err = cmp.Or(f.applyPreset(command), err); err != nil {
 		return nil, nil, err
 	}
 	members, administratorKeys := roster.SplitMemberFiles(files)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,10 +13,13 @@ import (
 
 // limitFlags hold the limits of a network.
 type limitFlags struct {
+	presetName                                 string
 	burstBlockCount                            int
 	maxBlockSize, maxBytesPerSecond, burstSize tomlfile.Size
 	retention, minBlockInterval                tomlfile.Duration
 }
+
+var limitPresets = map[string]roster.Parameters{"default": roster.DefaultLimits, "large": roster.LargeLimits}
 
 var defaultLimitFlags = limitFlags{
 	burstBlockCount:   roster.DefaultBurstBlockCount,
@@ -38,17 +42,38 @@ func (f *limitFlags) registerLimitFlags(command *cobra.Command) {
 	if *f == (limitFlags{}) {
 		flags.VisitAll(func(flag *pflag.Flag) { flag.DefValue = "unchanged" })
 	}
+	flags.StringVar(&f.presetName, "limits", "",
+		"`NAME` of a preset for the block size and the rate limits: default (8 MiB every 2 s) or large (32 MiB every 2 s); other flags override it")
 	command.Flags().AddFlagSet(flags)
 }
 
 // inheritLimits replaces the default of each omitted flag with its value in network.
 func (f *limitFlags) inheritLimits(command *cobra.Command, network *roster.Network) {
-	inheritFlag(command, "max-block-size", &f.maxBlockSize, tomlfile.Size(network.MaxBlockSize))
 	inheritFlag(command, "retention", &f.retention, tomlfile.Duration(network.Retention))
-	inheritFlag(command, "min-block-interval", &f.minBlockInterval, tomlfile.Duration(network.MinBlockInterval))
-	inheritFlag(command, "max-bytes-per-second", &f.maxBytesPerSecond, tomlfile.Size(network.MaxBytesPerSecond))
-	inheritFlag(command, "burst-block-count", &f.burstBlockCount, network.BurstBlockCount)
-	inheritFlag(command, "burst-size", &f.burstSize, tomlfile.Size(network.BurstSize))
+	if f.presetName == "" {
+		f.inheritRates(command, roster.Parameters{
+			MaxBlockSize: network.MaxBlockSize, MinBlockInterval: network.MinBlockInterval, BurstBlockCount: network.BurstBlockCount,
+			MaxBytesPerSecond: network.MaxBytesPerSecond, BurstSize: network.BurstSize,
+		})
+	}
+}
+
+// applyPreset replaces the default of each omitted flag with its value in the preset of --limits, if any.
+func (f *limitFlags) applyPreset(command *cobra.Command) error {
+	if preset, isKnown := limitPresets[f.presetName]; isKnown {
+		f.inheritRates(command, preset)
+	} else if command.Flags().Changed("limits") {
+		return fmt.Errorf("invalid --limits %q: expected default or large", f.presetName)
+	}
+	return nil
+}
+
+func (f *limitFlags) inheritRates(command *cobra.Command, limits roster.Parameters) {
+	inheritFlag(command, "max-block-size", &f.maxBlockSize, tomlfile.Size(limits.MaxBlockSize))
+	inheritFlag(command, "min-block-interval", &f.minBlockInterval, tomlfile.Duration(limits.MinBlockInterval))
+	inheritFlag(command, "max-bytes-per-second", &f.maxBytesPerSecond, tomlfile.Size(limits.MaxBytesPerSecond))
+	inheritFlag(command, "burst-block-count", &f.burstBlockCount, limits.BurstBlockCount)
+	inheritFlag(command, "burst-size", &f.burstSize, tomlfile.Size(limits.BurstSize))
 }
 
 func (f *limitFlags) getLimits() roster.Parameters {

@@ -97,6 +97,9 @@ func (f *networkProposeFlags) createProposal(command *cobra.Command, chain *epoc
 			return nil, err
 		}
 	}
+	if err := f.applyPreset(command); err != nil {
+		return nil, err
+	}
 	f.inheritLimits(command, chain.Latest())
 	inheritFlag(command, thresholdFlag, &f.threshold, edited.Threshold)
 	edited.Parameters, edited.Threshold = f.getLimits(), f.threshold
@@ -173,7 +176,7 @@ func printProposal(output io.Writer, chain *epoch.Chain, proposal *epoch.Proposa
 	}
 	fmt.Fprintf(table, "result\tproducers: %d, storage nodes: %d, relays: %d, administrators: %d of %d\n",
 		len(next.Producers), len(next.Storage), len(next.Relays), next.Administrators.Threshold, len(next.Administrators.Keys))
-	printAnonymityWarning(table, next)
+	printWarnings(table, next)
 	return table.Flush()
 }
 

@@ -16,13 +16,15 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/epoch/draft"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/protocol/sizing"
 )
 
 func newNetworkShowCommand() *cobra.Command {
 	var epochNumber uint32
+	var walletCount int
 	command := &cobra.Command{
 		Use:   "show FILE [PROPOSAL]",
-		Short: "Print a network file's parameters, nodes and shard assignment, or what a proposal changes",
+		Short: "Print a network file's parameters, nodes and the resources that each role needs, or what a proposal changes",
 		Args:  cobra.RangeArgs(1, 2),
 		RunE: func(command *cobra.Command, paths []string) error {
 			output := command.OutOrStdout()
@@ -42,10 +44,15 @@ func newNetworkShowCommand() *cobra.Command {
 			if !isKnown {
 				return fmt.Errorf("--epoch %d out of range [%d, %d] of %s", epochNumber, chain.Root().Epoch, chain.Latest().Epoch, paths[0])
 			}
-			return errors.Join(printNetworkSummary(output, chain, network), printNetworkNodes(output, network))
+			inheritFlag(command, "wallets", &walletCount, sizing.SubscribersPerRelay*len(network.Relays))
+			if walletCount < 0 || walletCount > maxWalletCount {
+				return fmt.Errorf("--wallets %d out of range [0, %d]", walletCount, maxWalletCount)
+			}
+			return errors.Join(printNetworkSummary(output, chain, network), printNetworkNodes(output, network), printNetworkSizing(output, network, walletCount))
 		},
 	}
 	command.Flags().Uint32Var(&epochNumber, "epoch", 0, "`NUMBER` of the epoch to print (default: the latest in FILE)")
+	command.Flags().IntVar(&walletCount, "wallets", 0, fmt.Sprintf("`NUMBER` of wallets online, for the resources (default: %d per relay)", sizing.SubscribersPerRelay))
 	return command
 }
 
@@ -133,7 +140,7 @@ func printNetworkSummary(output io.Writer, chain *epoch.Chain, network *roster.N
 	fmt.Fprintf(table, "storage nodes\t%d (quorum %d, %d of 32 shards each)\n",
 		len(network.Storage), network.Quorum(), len(custody.GetStorageShards(len(network.Storage), 0)))
 	fmt.Fprintf(table, "relays\t%d (quorum %d)\n", len(network.Relays), network.RelayQuorum())
-	printAnonymityWarning(table, network)
+	printWarnings(table, network)
 	for _, id := range network.ListNodes(roster.RoleRelay) {
 		if relay := network.Relays[id.Index]; relay.NonVoting {
 			secret := "the creator of this file may know its secret"
@@ -166,9 +173,12 @@ func printNetworkNodes(output io.Writer, network *roster.Network) error {
 	return table.Flush()
 }
 
-func printAnonymityWarning(table io.Writer, network *roster.Network) {
+func printWarnings(table io.Writer, network *roster.Network) {
 	if len(network.Relays) < roster.MinUnlinkableRelayCount {
 		fmt.Fprintf(table, "anonymity\treduced: with fewer than %d relays, one relay can link a light node's cells\n", roster.MinUnlinkableRelayCount)
+	}
+	for _, warning := range sizing.ListWarnings(network) {
+		fmt.Fprintf(table, "warning\t%s\n", warning)
 	}
 }
 

@@ -94,6 +94,10 @@ func (g Geometry) HalfRowSize() int { return g.K * g.CellSize }
 // QuadrantSize returns the length in bytes of K x K cells: the block with its padding.
 func (g Geometry) QuadrantSize() int { return g.K * g.HalfRowSize() }
 
+// PlaneSize returns the memory in bytes of half of every row and of one hash per cell.
+// A Decoder needs one such plane, and a Square that has served samples two.
+func (g Geometry) PlaneSize() int { return 2*g.QuadrantSize() + g.Width()*g.Width()*hashSize }
+
 // ShardSize returns the length in bytes of the left halves of a shard's rows.
 func (g Geometry) ShardSize() int { return g.RowsPerShard() * g.HalfRowSize() }
 

@@ -17,7 +17,7 @@ import (
 const (
 	// totalWindowSize is divided among a server's links, down to minWindowSize each.
 	totalWindowSize = budget.ReceiveWindowSize
-	minWindowSize   = 1 << 20
+	minWindowSize   = budget.MinLinkWindowSize
 
 	// bulkBacklogLimit links with unhandled messages wake another handler, so that few buffers are in use.
 	bulkBacklogLimit = 3

@@ -14,5 +14,6 @@ import (
 func RunGateway(ctx context.Context, config service.Config, run *plan.Plan, gatewayIndex int) error {
 	node := scenario.Node{Role: scenario.RoleGateway, Index: gatewayIndex}
 	config.Dial = conditions.NewPlanInjector(run, config.Network, node).GetEndpoint(node).WrapDial(nil)
+	service.LimitMemory()
 	return gateway.Run(ctx, config, gateway.Options{CacheBytes: gateway.DefaultCacheBytes})
 }

@@ -8,13 +8,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/header"
-	"github.com/baltra/dasnet/internal/square"
 )
 
 const (
-	// DefaultCacheBytes covers 8 s of blocks at 32 MiB/s.
-	DefaultCacheBytes = 8 * square.MaxBlockLength
+	// DefaultCacheBytes is the default size of the block cache.
+	DefaultCacheBytes = budget.GatewayCacheSize
 	// cacheLifetime serves the readers that follow the head. It is short, so that a block's loss shows in the replies.
 	cacheLifetime = 30 * time.Second
 	// minCachedSize is what a block counts as at least, which bounds the number of blocks.

@@ -20,11 +20,11 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/altda"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/service"
-	"github.com/baltra/dasnet/internal/square"
 )
 
 const (
@@ -37,10 +37,9 @@ const (
 	// maxRequestCount bounds the requests whose block is not yet rebuilt.
 	maxRequestCount = 256
 	// maxDecodingBytes bounds the total length of the blocks being rebuilt.
-	// Rebuilding takes about six times a block's length in memory. With two, one downloads while the other is decoded.
-	maxDecodingBytes = 2 * square.MaxBlockLength
+	maxDecodingBytes = budget.FetchSize
 	// maxBufferedBytes bounds the distinct replies that are being loaded or sent.
-	maxBufferedBytes = 8 * square.MaxBlockLength
+	maxBufferedBytes = budget.GatewayReplySize
 	// queueTimeout bounds each wait for memory. The read itself continues while it makes progress.
 	queueTimeout = 30 * time.Second
 )

@@ -23,8 +23,6 @@ const (
 	SampledSquares
 	// ParityRows are kept for such circuits if a block has no square.
 	ParityRows
-	// ExitSquares wait for a round of a relay's exit, and as many are in a round.
-	ExitSquares
 	// ShardWrites wait for the disk.
 	ShardWrites
 	// Rebuilds are decoded by a relay from light nodes' cells.
@@ -33,8 +31,10 @@ const (
 	PendingBlocks
 	ExtendingBlocks
 
-	// The remaining shares count the bytes of buffers that peers and clients fill.
+	// The remaining shares count the bytes of their buffers.
 
+	// ExitSquares wait for a round of a relay's exit, and as many are in a round. It holds five squares of 8 MiB blocks.
+	ExitSquares
 	// SendQueues and ReceiveWindows are those of server links.
 	SendQueues
 	ReceiveWindows
@@ -61,6 +61,10 @@ const (
 
 	// BlockLifetime is how long a server keeps a verified block in memory, unless RecentBlocks is exceeded.
 	BlockLifetime = 60 * time.Second
+	// RelayShardRetention is how long a relay keeps a block's shards on disk, unless the network's retention is shorter.
+	RelayShardRetention = 24 * time.Hour
+	// LightRetention is the time for which light nodes retain cells by default.
+	LightRetention = time.Hour
 	// DispersalWindow bounds the padded lengths of the blocks that the producer has in flight. It covers 3 s at 32 MiB/s.
 	// It is also the size of every server's Decoders, so the servers of a quorum never wait for memory.
 	DispersalWindow = 3 * largestBlock
@@ -75,9 +79,13 @@ const (
 	AnonymousReplySize = 64 * mebibyte
 	HeldReplySize      = 96 * mebibyte
 	OutboxSize         = 128 * mebibyte
+	// MinLinkWindowSize is the least part of it for one link, so many links together exceed it.
+	MinLinkWindowSize = mebibyte
 	// PendingSize covers 8 s at 32 MiB/s. It also bounds the blocks whose rows the producer holds.
 	PendingSize   = 8 * largestBlock
 	ExtendingSize = 2 * largestBlock
+	// MaxSampledSquareCount bounds the blocks in SampledSquares.
+	MaxSampledSquareCount = 4
 )
 
 var shareNames = [shareCount]string{
@@ -120,9 +128,9 @@ func Derive(network *roster.Network, role roster.Role) Sizes {
 	sizes[ShardWrites] = 8 * largestBlock
 	if role == roster.RoleRelay {
 		sizes[HistoricalBlocks], sizes[ShardWrites] = 4*largestBlock, 4*largestBlock
-		sizes[SampledSquares], sizes[ExitSquares], sizes[Rebuilds] = 48*mebibyte, 56*mebibyte, largestBlock
+		sizes[SampledSquares], sizes[ExitSquares], sizes[Rebuilds] = 48*mebibyte, 240*mebibyte, largestBlock
 		sizes[ParityRows] = 3 * largestBlock
-		sizes[RecoveryCells], sizes[Uploads] = 192*mebibyte, 256*mebibyte
+		sizes[RecoveryCells], sizes[Uploads] = 192*mebibyte, 2240*mebibyte
 		sizes[HeldReplies], sizes[PendingReplies], sizes[Bundles], sizes[Outboxes] = HeldReplySize, 64*mebibyte, 192*mebibyte, OutboxSize
 	}
 	return sizes

@@ -42,6 +42,20 @@ const (
 	DefaultBurstSize         = 48 << 20
 )
 
+// The presets of "dasnet network create". Each sets MaxBlockSize and the rate limits.
+var (
+	// DefaultLimits holds the defaults above.
+	DefaultLimits = Parameters{
+		MaxBlockSize: DefaultMaxBlockSize, MinBlockInterval: DefaultMinBlockInterval, BurstBlockCount: DefaultBurstBlockCount,
+		MaxBytesPerSecond: DefaultMaxBytesPerSecond, BurstSize: DefaultBurstSize,
+	}
+	// LargeLimits admits 32 MiB every 2 s, with 5% to spare that refills a burst of 20 such blocks.
+	LargeLimits = Parameters{
+		MaxBlockSize: DefaultMaxBlockSize, MinBlockInterval: 1900 * time.Millisecond, BurstBlockCount: 20,
+		MaxBytesPerSecond: 17 << 20, BurstSize: 20 * DefaultMaxBlockSize,
+	}
+)
+
 // NoLegacyCommitments is the value of Network.LegacyCommitments for a new network.
 const NoLegacyCommitments = "none"
 

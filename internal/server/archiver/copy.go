@@ -9,14 +9,14 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/altda"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/retrieval"
-	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/archive"
 )
 
 const (
-	// maxFetchingBytes and maxFetchCount bound the blocks being rebuilt, which takes about six times their length in memory.
-	maxFetchingBytes = 2 * square.MaxBlockLength
+	// maxFetchingBytes and maxFetchCount bound the blocks being rebuilt.
+	maxFetchingBytes = budget.FetchSize
 	maxFetchCount    = 16
 	// maxFetchFailureRate bounds the failed retries per second, each of which costs requests to every server.
 	maxFetchFailureRate = 8

@@ -7,12 +7,12 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 )
 
 const (
-	// maxCopyingBytes bounds the blocks of all jobs. At 32 MiB/s, it covers 8 s from a block's fetch to its read-back.
-	maxCopyingBytes = 8 * square.MaxBlockLength
+	// maxCopyingBytes bounds the blocks of all jobs.
+	maxCopyingBytes = budget.ArchiveCopySize
 
 	minJobCount, initialJobCount, maxJobCount = 2, 16, 64
 	// slowWriteDuration keeps concurrent writes to a store of low throughput away from OperationTimeout.

@@ -15,7 +15,7 @@ const (
 	// samplingLifetime is how long a block's parity rows or restored square are kept after the last request for samples.
 	samplingLifetime = 4 * time.Second
 	// maxSampledCount bounds the blocks whose squares are kept for samples.
-	maxSampledCount = 4
+	maxSampledCount = budget.MaxSampledSquareCount
 )
 
 // RecentBlock provides the samples of a block that was verified in the last 60 s.

@@ -4,12 +4,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
 // LightRetention is the time for which light nodes retain cells by default.
-const LightRetention = time.Hour
+const LightRetention = budget.LightRetention
 
 // CountRetainedBlocks returns the most blocks that the rate limits admit within LightRetention.
 func CountRetainedBlocks(network *roster.Network) int {

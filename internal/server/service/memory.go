@@ -28,10 +28,13 @@ type memoryLimiter struct {
 	isStopped    atomic.Bool
 }
 
+// LimitMemory applies the memory limit of a server to a process without a Host, for the rest of its life.
+func LimitMemory() { startMemoryLimiter(roster.RoleAnonymous, new(budget.Process)) }
+
 // startMemoryLimiter applies gcPercents unless GOGC is set, and budget.RuntimeLimit unless GOMEMLIMIT is set.
 func startMemoryLimiter(role roster.Role, budgets *budget.Process) *memoryLimiter {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercents[role])
+	if percent, isListed := gcPercents[role]; isListed && os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(percent)
 	}
 	l := &memoryLimiter{budgets: budgets, limit: budget.RuntimeLimit, isLimitFixed: os.Getenv("GOMEMLIMIT") != ""}
 	if l.isLimitFixed {

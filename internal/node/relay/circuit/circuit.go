@@ -38,7 +38,7 @@ type Limits struct {
 func GetDefaultLimits(relayCount int, sizes budget.Sizes) Limits {
 	return Limits{
 		LinkCircuitCount: min(relayproto.MaxLinkCircuitCount, maxCircuitCount/relayCount),
-		WindowSize:       16 << 20, RoundSize: 44 << 20, SquareSize: 4 * sizes[budget.ExitSquares], BundledSize: sizes[budget.Bundles],
+		WindowSize:       16 << 20, RoundSize: 44 << 20, SquareSize: sizes[budget.ExitSquares], BundledSize: sizes[budget.Bundles],
 	}
 }
 
@@ -100,7 +100,7 @@ func (h *Hops) HandleRecord(record ledger.Record) {
 func (h *Hops) PushBlock(verified header.Header, cells *square.Square) {
 	key, geometry := newBlockKey(verified), cells.Geometry()
 	h.exit.window.pushBlock(&slot{
-		blockKey: key, cells: cells, size: h.exit.countCircuits() * key.exitReplySize, squareSize: 4 * geometry.QuadrantSize(),
+		blockKey: key, cells: cells, size: h.exit.countCircuits() * key.exitReplySize, squareSize: 2 * geometry.PlaneSize(),
 	})
 }
 
