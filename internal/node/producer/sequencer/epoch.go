@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,9 +33,10 @@ type epochSequencer struct {
 	// incumbent is the active producer while this one is a standby, and otherwise nil.
 	incumbent atomic.Pointer[roster.NodeID]
 
-	// isPredecessorLive is set while an earlier epoch gets the new blocks. isOpen is closed after the handover.
+	// isPredecessorLive is set while an earlier epoch gets the new blocks. open closes isOpen after the handover.
 	isPredecessorLive atomic.Bool
 	isOpen            chan struct{}
+	open              func()
 	handoverFailure   atomic.Pointer[error]
 }
 
@@ -44,6 +46,7 @@ func (s *Sequencer) StartEpoch(runtime *service.Runtime) ([]service.Task, error)
 		Sequencer: s, runtime: runtime, fetcher: retrieval.NewFetcher(runtime.Mesh, runtime.Network, retrieval.Options{}),
 		witnesses: witness.NewClient(runtime.Network, runtime.Mesh, nil), limits: newServerLimits(runtime), isOpen: make(chan struct{}),
 	}
+	e.open = sync.OnceFunc(func() { close(e.isOpen) })
 	var newest blocklog.Snapshot
 	for _, block := range e.listOwnBlocks(s.log.ListBlocks(blocklog.StateCertified, blocklog.StateDelivered)) {
 		newest = s.log.GetSnapshot(block)
@@ -65,7 +68,9 @@ func (s *Sequencer) StartEpoch(runtime *service.Runtime) ([]service.Task, error)
 	s.epochsMutex.Lock()
 	defer s.epochsMutex.Unlock()
 	s.epochs = append(s.epochs, e)
-	return []service.Task{e.runEpoch, e.runHandover, e.candidate.Run, e.candidate.RunHealthChecks, e.renewer.Run, e.limits.run, e.sender.RefreshJointCertificate}, nil
+	return []service.Task{
+		e.runEpoch, e.runHandover, e.openAfterOwnLastBlock, e.candidate.Run, e.candidate.RunHealthChecks, e.renewer.Run, e.limits.run, e.sender.RefreshJointCertificate,
+	}, nil
 }
 
 // runEpoch competes for terms until the epoch has ended. Its links then still serve late receipts, until ctx ends.

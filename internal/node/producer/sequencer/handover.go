@@ -61,9 +61,44 @@ func (s *epochSequencer) runHandover(ctx context.Context) error {
 		}
 	}
 	if ctx.Err() == nil {
-		close(s.isOpen)
+		s.open()
 	}
 	return nil
+}
+
+// openAfterOwnLastBlock lets a producer that stays continue without waiting for the seal, which takes about five round trips.
+//
+// If its own block at the previous epoch's last height has a witness quorum, every later allocation admits that block and so has
+// no height left. The log then has all keys that a seal could report.
+func (s *epochSequencer) openAfterOwnLastBlock(ctx context.Context) error {
+	lastHeight := s.runtime.Network.FirstHeight - 1
+	previous := s.findEpoch(s.runtime.Network.Epoch - 1)
+	for previous != nil && !timing.IsClosed(s.isOpen) && ctx.Err() == nil {
+		_, changed := s.log.GetStatus()
+		if s.log.GetLastHeight() < lastHeight {
+			timing.WaitForSignal(ctx, changed)
+		} else if previous.hasCompletedBlocksThrough(lastHeight) {
+			s.isPredecessorLive.Store(false)
+			s.open()
+		} else { // A receipt changes no status.
+			timing.WaitForSignalOrTimeout(ctx, changed, windowPollInterval)
+		}
+	}
+	return nil
+}
+
+// hasCompletedBlocksThrough reports whether no block of the epoch is pending, and this process has signed a witnessed one at height.
+func (s *epochSequencer) hasCompletedBlocksThrough(height uint64) bool {
+	if len(s.listOwnBlocks(s.log.ListBlocks(blocklog.StatePending, blocklog.StatePending))) > 0 {
+		return false
+	}
+	return slices.ContainsFunc(s.listOwnBlocks(s.log.ListBlocks(blocklog.StateCertified, blocklog.StateDelivered)), func(block *blocklog.Block) bool {
+		if block.Height != height || block.IsRestored {
+			return false
+		}
+		current := s.log.GetSnapshot(block)
+		return current.Err == nil && (current.State == blocklog.StateDelivered || witness.IsWitnessedBy(s.runtime.Network, current.Certificate))
+	})
 }
 
 // hasStarted reports whether this or a later epoch has certified a block.
