@@ -30,10 +30,15 @@ type database struct {
 
 	mutex  sync.RWMutex
 	handle *handle // nil while closed
+
+	// The goroutine that commits owns these.
+	compaction     *compaction // nil unless one runs
+	compactionTime time.Time   // of the latest start of one
 }
 
 func openDatabase(path string, logger *slog.Logger) (*database, bounds, error) {
 	d := &database{path: path, logger: logger}
+	_ = d.removeCompactionFile() // A crash may have left it.
 	stored, err := d.loadBounds()
 	if errors.Is(err, errCorrupt) {
 		stored, err = d.loadBounds()
@@ -53,6 +58,7 @@ func (d *database) isReadable() bool {
 
 // reopen opens the file, after replacing it if it is corrupt.
 func (d *database) reopen() error {
+	d.cancelCompaction()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if err := d.closeLocked(); err != nil {
@@ -71,7 +77,7 @@ func (d *database) openLocked() error {
 	if err := verifyPages(d.path); err != nil {
 		return err
 	}
-	db, err := bolt.Open(d.path, 0o600, &bolt.Options{Timeout: fileLockTimeout, FreelistType: bolt.FreelistMapType})
+	db, err := openBolt(d.path)
 	if err != nil {
 		if !isSystemError(err) {
 			return fmt.Errorf("%w: %w", errCorrupt, err)
@@ -79,10 +85,14 @@ func (d *database) openLocked() error {
 		return err
 	}
 	d.handle = newHandle(db)
-	if err := d.handle.runRead(verifyRecords); err != nil {
+	if err := verifyRecords(d.handle); err != nil {
 		return err
 	}
 	return atomicfile.SyncDirectory(filepath.Dir(d.path))
+}
+
+func openBolt(path string) (*bolt.DB, error) {
+	return bolt.Open(path, 0o600, &bolt.Options{Timeout: fileLockTimeout, FreelistType: bolt.FreelistMapType})
 }
 
 // isSystemError reports a failure that says nothing about the file's contents.
@@ -131,6 +141,7 @@ func (d *database) readValue(name, key []byte, decode func(value []byte) error) 
 }
 
 func (d *database) close() error {
+	d.cancelCompaction()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return d.closeLocked()

@@ -14,8 +14,8 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 )
 
-// maxPrunedPerCommit bounds the memory of one transaction after a long downtime.
-const maxPrunedPerCommit = 4096
+// maxPrunedPerCommit bounds the delay of a Flush while many records expire at once. Each rewrites a page of its own.
+const maxPrunedPerCommit = 1024
 
 // Buckets, with their keys and values. See docs/formats/dispersal.md.
 var (
@@ -220,7 +220,9 @@ func listExpiredRecords(tx *bolt.Tx, cutoff time.Time, current bounds, limit int
 // them, it passes them to raiseFloor, with the bounds to store.
 func (d *database) commit(modified map[header.Hash]entry, current bounds, cutoff time.Time, raiseFloor func(*bounds, []Summary)) ([]Summary, error) {
 	var pruned []Summary
-	err := d.runTransaction((*handle).runWrite, func(tx *bolt.Tx) (err error) {
+	compaction := d.compaction
+	err := d.runTransaction((*handle).runWrite, func(boltTransaction *bolt.Tx) (err error) {
+		tx := transaction{boltTransaction, compaction}
 		for _, name := range bucketNames {
 			if _, err := tx.CreateBucketIfNotExists(name); err != nil {
 				return err
@@ -235,9 +237,8 @@ func (d *database) commit(modified map[header.Hash]entry, current bounds, cutoff
 			return err
 		}
 		raiseFloor(&current, pruned)
-		metadata := tx.Bucket(metadataBucket)
-		return errors.Join(metadata.Put(boundsKey, encodeBounds(current)),
-			metadata.Put(floorRetentionKey, encodeEnvelope(binary.BigEndian.AppendUint64(nil, uint64(current.floorRetention)))))
+		return errors.Join(tx.setValue(metadataBucket, boundsKey, encodeBounds(current)),
+			tx.setValue(metadataBucket, floorRetentionKey, encodeEnvelope(binary.BigEndian.AppendUint64(nil, uint64(current.floorRetention)))))
 	})
 	_ = d.runTransaction((*handle).runRead, releasePages)
 	if err != nil {
@@ -250,39 +251,39 @@ func encodeHeightKey(height uint64, hash header.Hash) []byte {
 	return append(encodeHeight(height), hash[:]...)
 }
 
-func putEntry(tx *bolt.Tx, hash header.Hash, current entry) error {
+func putEntry(tx transaction, hash header.Hash, current entry) error {
 	heightKey := encodeHeightKey(current.record.Header.Height, hash)
 	if value := tx.Bucket(recordBucket).Get(hash[:]); value != nil {
 		previous, _, err := decodeStoredRecord(value)
 		if err != nil {
 			return err
 		}
-		if err := tx.Bucket(expiryBucket).Delete(append(encodeTime(previous.RetentionStart), heightKey...)); err != nil {
+		if err := tx.setValue(expiryBucket, append(encodeTime(previous.RetentionStart), heightKey...), nil); err != nil {
 			return err
 		}
 	}
 	err := errors.Join(
-		tx.Bucket(recordBucket).Put(hash[:], encodeStoredRecord(current.record, nil)),
-		tx.Bucket(heightBucket).Put(heightKey, []byte{byte(current.record.Flags())}),
-		tx.Bucket(expiryBucket).Put(append(encodeTime(current.record.RetentionStart), heightKey...), []byte{}),
+		tx.setValue(recordBucket, hash[:], encodeStoredRecord(current.record, nil)),
+		tx.setValue(heightBucket, heightKey, []byte{byte(current.record.Flags())}),
+		tx.setValue(expiryBucket, append(encodeTime(current.record.RetentionStart), heightKey...), []byte{}),
 	)
 	if err != nil || current.proof == nil {
 		return err
 	}
-	return tx.Bucket(proofBucket).Put(hash[:], encodeEnvelope(current.proof))
+	return tx.setValue(proofBucket, hash[:], encodeEnvelope(current.proof))
 }
 
-func deleteExpiredRecords(tx *bolt.Tx, cutoff time.Time, current bounds) (pruned []Summary, err error) {
-	expired, err := listExpiredRecords(tx, cutoff, current, maxPrunedPerCommit)
+func deleteExpiredRecords(tx transaction, cutoff time.Time, current bounds) (pruned []Summary, err error) {
+	expired, err := listExpiredRecords(tx.Tx, cutoff, current, maxPrunedPerCommit)
 	if err != nil {
 		return nil, err
 	}
 	for expiryKey, summary := range expired {
 		if err := errors.Join(
-			tx.Bucket(expiryBucket).Delete([]byte(expiryKey)),
-			tx.Bucket(heightBucket).Delete(encodeHeightKey(summary.Height, summary.Hash)),
-			tx.Bucket(recordBucket).Delete(summary.Hash[:]),
-			tx.Bucket(proofBucket).Delete(summary.Hash[:]),
+			tx.setValue(expiryBucket, []byte(expiryKey), nil),
+			tx.setValue(heightBucket, encodeHeightKey(summary.Height, summary.Hash), nil),
+			tx.setValue(recordBucket, summary.Hash[:], nil),
+			tx.setValue(proofBucket, summary.Hash[:], nil),
 		); err != nil {
 			return nil, err
 		}

@@ -24,6 +24,8 @@ const (
 	freelistPageType = 0x10
 	// A freelist page with this element count begins with the actual count.
 	largeFreelistCount = 0xFFFF
+
+	readSize = 256 << 10
 )
 
 var pageOrder = binary.NativeEndian
@@ -33,7 +35,8 @@ var pageOrder = binary.NativeEndian
 type pageVerifier struct {
 	file     *os.File
 	pageSize uint64
-	isUsed   []bool // by page ID
+	isUsed   []bool   // by page ID
+	buffers  [][]byte // for the next reads
 }
 
 // verifyPages returns errCorrupt unless the file at path is absent, empty or well-formed.
@@ -60,7 +63,7 @@ func verifyPagesOnce(path string) error {
 	}
 	defer file.Close()
 	// A sequential read fills the page cache faster than the traversal would.
-	size, err := io.Copy(io.Discard, file)
+	size, err := io.CopyBuffer(struct{ io.Writer }{io.Discard}, struct{ io.Reader }{file}, make([]byte, readSize))
 	if err == nil {
 		err = (&pageVerifier{file: file}).verifyFile(uint64(size))
 	}
@@ -128,7 +131,12 @@ func (v *pageVerifier) readPage(id uint64) ([]byte, error) {
 	if err := v.claimPages(id, 1); err != nil {
 		return nil, err
 	}
-	page := make([]byte, v.pageSize)
+	var page []byte
+	if last := len(v.buffers) - 1; last >= 0 {
+		page, v.buffers = v.buffers[last][:v.pageSize], v.buffers[:last]
+	} else {
+		page = make([]byte, v.pageSize)
+	}
 	if _, err := v.file.ReadAt(page, int64(id*v.pageSize)); err != nil {
 		return nil, err
 	}
@@ -167,11 +175,13 @@ func (v *pageVerifier) verifyFreelist(id uint64) error {
 	return err
 }
 
-// verifyTree returns the lowest key below a page. holdsBuckets selects the tree whose values are buckets.
+// verifyTree returns the lowest key below a page, which is valid until the next read.
+// holdsBuckets selects the tree whose values are buckets.
 func (v *pageVerifier) verifyTree(id uint64, holdsBuckets bool) (firstKey []byte, err error) {
 	page, err := v.readPage(id)
 	if err == nil {
 		firstKey, err = v.verifyElements(page, holdsBuckets)
+		v.buffers = append(v.buffers, page)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("page %d: %w", id, err)

@@ -41,8 +41,10 @@ func (l *Ledger) runWriter() {
 			l.serveFlushes(first)
 		case <-tick.C:
 			tick.Reset(timing.GetTickDelay(commitInterval))
-			l.commitUpdates(l.getCutoff())
+			cutoff := l.getCutoff()
+			l.commitUpdates(cutoff)
 			l.limitMemory()
+			l.database.advanceCompaction(cutoff, l.getBounds())
 		}
 	}
 }
