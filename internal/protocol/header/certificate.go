@@ -129,15 +129,21 @@ func (c Certificate) verifyBothQuorums(network *roster.Network, hash Hash, messa
 	return fields.verify(network, hash, message)
 }
 
-// verify checks the storage quorum, and the signature of message under the keys of all signers.
-func (f certificateFields) verify(network *roster.Network, hash Hash, message []byte) error {
+// checkSigners checks the storage quorum, and that network has the keys of all signers.
+func (f certificateFields) checkSigners(network *roster.Network) error {
 	if count := f.storageSigners.Count(); count < network.Quorum() {
 		return fmt.Errorf("certificate has %d storage signers, expected at least %d", count, network.Quorum())
 	}
 	if f.relaySigners != nil {
-		if err := network.RequireRelayKeys(); err != nil {
-			return err
-		}
+		return network.RequireRelayKeys()
+	}
+	return nil
+}
+
+// verify is checkSigners, and checks the signature of message under the keys of all signers.
+func (f certificateFields) verify(network *roster.Network, hash Hash, message []byte) error {
+	if err := f.checkSigners(network); err != nil {
+		return err
 	}
 	isValid := network.CheckSignature(message, f.encode(), func() bool {
 		key := network.StorageKeys().SumKeys(f.storageSigners)
