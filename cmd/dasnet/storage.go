@@ -18,6 +18,6 @@ func newStorageCommand() *cobra.Command {
 			return storage.RunHost(ctx, host, storage.Options{RepairRate: int(repairRate), ScrubRate: int(scrubRate)})
 		})
 	command.Flags().Var(&repairRate, "repair-rate", "`SIZE` of missing shards to fetch per second")
-	command.Flags().Var(&scrubRate, "scrub-rate", "`SIZE` of stored shards to verify per second; 0 means 512KiB for each custody shard")
+	command.Flags().Var(&scrubRate, "scrub-rate", "`SIZE` of stored shards to verify per second; 0 means 512KiB for each custody shard, or enough for a pass in 48 hours")
 	return command
 }

@@ -72,7 +72,11 @@ func (e Entry) IsCertified() bool { return len(e.Certificate) > 0 }
 
 // Bounds is a server's unauthenticated report of the highest height that it has
 // pruned and of its highest certified height. Both are 0 for an empty ledger.
-type Bounds struct{ PrunedHeight, Head uint64 }
+type Bounds struct {
+	PrunedHeight, Head uint64
+	// UnsyncedHeight is the height up to which the server may lack headers that its peers have, or 0. It is not sent.
+	UnsyncedHeight uint64
+}
 
 // request is the union of the parameters of all kinds.
 type request struct {

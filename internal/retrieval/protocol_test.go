@@ -23,7 +23,7 @@ func FuzzDecodeRequest(f *testing.F) {
 
 func FuzzDecodeEntryList(f *testing.F) {
 	signed := header.Header{Height: 3, Commitment: square.Commitment{BlockLength: 1}}
-	f.Add(entryList{Bounds{1, 3}, []Entry{{signed, []byte("certificate")}, {Header: signed}}}.encode())
+	f.Add(entryList{Bounds{PrunedHeight: 1, Head: 3}, []Entry{{signed, []byte("certificate")}, {Header: signed}}}.encode())
 	f.Add(bytes.Repeat([]byte{255}, 20))
 	f.Fuzz(func(t *testing.T, reply []byte) {
 		if decoded, err := decodeEntryList(reply); err == nil && !bytes.Equal(decoded.encode(), reply) {

@@ -67,7 +67,7 @@ func Serve(mesh transport.Mesh, source Source) {
 }
 
 func (s server) answerLookup(r request) ([]byte, error) {
-	bounds, boundsError := s.source.GetBounds()
+	bounds, boundsError := s.getBounds(r)
 	list := entryList{bounds: bounds}
 	switch r.kind {
 	case KindGetHeight:
@@ -82,7 +82,7 @@ func (s server) answerLookup(r request) ([]byte, error) {
 		list.entries = s.listLatest(bounds.Head)
 	}
 	if boundsError == nil {
-		_, boundsError = s.source.GetBounds() // The lookup itself may have met an I/O error.
+		_, boundsError = s.getBounds(r) // The lookup itself may have met an I/O error.
 	}
 	// A header proves itself under its hash, and with a certificate under its height. Any other reply also claims an absence.
 	isProven := r.kind == KindGetEntry && len(list.entries) > 0 || r.kind == KindGetHeight && slices.ContainsFunc(list.entries, Entry.IsCertified)
@@ -90,6 +90,15 @@ func (s server) answerLookup(r request) ([]byte, error) {
 		return list.encode(), nil
 	}
 	return nil, boundsError
+}
+
+// getBounds returns ErrNotReady unless the server has every header that r may select. A hash may belong to any height.
+func (s server) getBounds(r request) (Bounds, error) {
+	bounds, err := s.source.GetBounds()
+	if err == nil && r.kind != KindGetLatest && max(r.height, 1) <= bounds.UnsyncedHeight {
+		err = ErrNotReady
+	}
+	return bounds, err
 }
 
 // iterateEntries yields the entries from firstHeight on, some of them twice:

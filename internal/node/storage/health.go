@@ -78,9 +78,12 @@ func (h *health) getFailedSize() int {
 
 func (h *health) isDiskHealthy() bool { return h.getFailedSize() == 0 }
 
-// run probes a failed disk until it accepts writes again.
+// run watches the shard directory, which an idle node does not write to, and probes a failed disk until it accepts writes again.
 func (h *health) run(ctx context.Context) error {
 	timing.RunPeriodically(ctx, probeInterval, func() {
+		if err := h.shards.CheckDirectory(); err != nil && h.isDiskHealthy() {
+			h.reportWriteFailure(1, err)
+		}
 		if size := h.getFailedSize(); size > 0 && h.shards.ProbeDisk(size) == nil && h.record.persistAll() == nil && h.replica.PersistTerm() == nil {
 			h.runtime.Logger.Info("disk accepts writes again")
 			h.updateState(func() { h.failedSize = 0 })

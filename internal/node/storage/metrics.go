@@ -16,6 +16,7 @@ type metrics struct {
 	scrubbedBytes  prometheus.Counter
 	repairedBlocks *readableCounter
 	repairFailures prometheus.Counter
+	decodedRepairs prometheus.Counter
 }
 
 // readableCounter is a counter whose value the status also reports.
@@ -29,15 +30,16 @@ func registerMetrics(n *node) metrics {
 	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: "dasnet_storage_repaired_blocks_total", Help: "Blocks whose custody shards were repaired.",
 	}, func() float64 { return float64(repairedBlocks.Load()) })
+	countBacklog := func() int { return n.repairs.countBacklog() + int(n.replica.CountUnsyncedHeights()) }
 	inspection.ServeRoleStatus(n.runtime.Mesh, func() inspection.RoleReport {
-		return inspection.RoleReport{RepairBacklog: n.repairs.countBacklog(), RepairedCount: repairedBlocks.Load()}
+		return inspection.RoleReport{RepairBacklog: countBacklog(), RepairedCount: repairedBlocks.Load()}
 	})
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "dasnet_storage_repair_backlog", Help: "Certified blocks whose custody shards are known to be missing.",
-	}, func() float64 { return float64(n.repairs.countBacklog()) })
+		Name: "dasnet_storage_repair_backlog", Help: "Certified blocks whose custody shards are missing, and old heights whose headers are not synchronized yet.",
+	}, func() float64 { return float64(countBacklog()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "dasnet_storage_pending_votes", Help: "Votes of this node that await a certificate.",
 	}, func() float64 { return float64(n.certifier.CountPendingVotes()) })
@@ -50,5 +52,6 @@ func registerMetrics(n *node) metrics {
 		scrubbedBytes:  newCounter("dasnet_storage_scrubbed_bytes_total", "Bytes verified by the background scrub."),
 		repairedBlocks: repairedBlocks,
 		repairFailures: newCounter("dasnet_storage_repair_failures_total", "Failed attempts to repair a block."),
+		decodedRepairs: newCounter("dasnet_storage_repair_decodings_total", "Attempts to repair a block by downloading all of it."),
 	}
 }

@@ -33,12 +33,9 @@ const (
 	CertificateLogFileName = "certificate-log"
 )
 
-// Defaults of Options, in bytes per second. At the reference load they restore
-// a lost disk in 80 minutes and verify every stored byte within 2 days.
-const (
-	DefaultRepairRate        = 32 << 20
-	defaultScrubRatePerShard = 512 << 10
-)
+// DefaultRepairRate is in bytes per second. It takes a quarter of a 1 Gbit/s link, and
+// among 200 storage nodes it restores the shards of 256 MiB of blocks per second.
+const DefaultRepairRate = 32 << 20
 
 // Options configures a storage node. Zero values select the defaults.
 type Options struct {
@@ -64,6 +61,7 @@ type node struct {
 	health         *health
 	voter          *voter
 	repairs        *repairQueue
+	scanner        *scanner
 }
 
 // RunHost runs a storage node in each epoch that lists it, until ctx is cancelled. The caller closes host.
@@ -93,9 +91,9 @@ func NewTasks(runtime *service.Runtime, options Options) ([]func(context.Context
 	return []func(context.Context) error{
 		n.replica.Run, n.shards.Run, n.certifier.Run, n.publisher.run, n.earlyWitnesses.run, n.recoverer.Run, n.health.run, n.voter.run,
 		n.voter.newRestoreTask(),
-		newScanner(n).run,
+		n.scanner.run,
 		newRepairer(n, cmp.Or(options.RepairRate, DefaultRepairRate)).run,
-		newScrubber(n, cmp.Or(options.ScrubRate, defaultScrubRatePerShard*len(n.custodyShards))).run,
+		newScrubber(n, options.ScrubRate).run,
 	}, nil
 }
 
@@ -105,7 +103,7 @@ func newNode(runtime *service.Runtime) (*node, error) {
 		custodyShards: custody.GetStorageShards(len(runtime.Network.Storage), runtime.Self.Index),
 		repairs:       newRepairQueue(),
 	}
-	n.earlyWitnesses = newEarlyWitnesses(n)
+	n.earlyWitnesses, n.scanner = newEarlyWitnesses(n), newScanner(n)
 	record, err := openSigningRecord(filepath.Join(runtime.DataDirectory, SigningRecordFileName), runtime.Logger)
 	if err != nil {
 		return nil, err
@@ -184,7 +182,7 @@ func (n *node) handleCertificate(record ledger.Record) {
 	for _, summary := range n.listHeight(record.Header.Height) {
 		n.certifier.CancelHeader(summary.Hash) // no other header of this height can reach a quorum
 	}
-	n.repairs.markUnscanned(heightRange{record.Header.Height, record.Header.Height})
+	n.scanner.markHeight(record.Header.Height)
 }
 
 func (n *node) handleFraud(record ledger.Record, _ []byte) {
@@ -195,7 +193,7 @@ func (n *node) handleFraud(record ledger.Record, _ []byte) {
 func (n *node) handleCorruption(key shardstore.Key, err error) {
 	n.runtime.Logger.Warn("discarded corrupt shard data", "height", key.Height, "header_hash", key.Hash, "error", err)
 	n.metrics.corruptFiles.Inc()
-	n.repairs.markUnscanned(heightRange{key.Height, key.Height})
+	n.scanner.markHeight(key.Height)
 }
 
 // admitHeader reports whether votes for blockHeader are still useful. An

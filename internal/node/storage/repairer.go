@@ -4,28 +4,32 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/baltra/dasnet/internal/node/storage/custodians"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/recovery"
 	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/store/ledger"
 	"github.com/baltra/dasnet/internal/store/shardstore"
 )
 
 const (
-	// repairWorkerCount blocks of the largest size leave room for a new one within maxWritingBytes.
-	repairWorkerCount = 3
-	// minRepairCost is the least that a repair is charged, in bytes, so that the
-	// rate limit also bounds the requests for tiny blocks.
-	minRepairCost = 512 << 10
-	// Above maxFetchedShardCount missing shards, the whole block is fetched once,
-	// because each shard that no peer holds costs a whole block by itself.
-	maxFetchedShardCount = 3
+	// maxRepairCount small blocks share the memory of the transfers.
+	maxRepairCount = 256
+	// maxRepairWriteCount bounds the fsyncs ahead of that of a vote.
+	maxRepairWriteCount = 4
+	maxDecodingCount    = 2
+	// A repair is charged at least minRepairCost bytes, and the decoding of a block
+	// minDecodingCost, so that the rate limit also bounds the requests for tiny blocks.
+	minRepairCost, minDecodingCost = 32 << 10, 512 << 10
 	// A server that connects may hold the missing shards, so it resets the backoffs, at most this often.
 	backoffResetInterval = 30 * time.Second
 )
@@ -33,7 +37,17 @@ const (
 // repairer fetches the custody shards that the repair queue names.
 type repairer struct {
 	*node
-	limiter *rate.Limiter
+	custodians *custodians.Fetcher
+	limiter    *rate.Limiter
+
+	memoryLimit                       int
+	memory, writeSlots, decodingSlots *semaphore.Weighted
+}
+
+// missingBlock is a certified block and the custody shards that this node lacks of it.
+type missingBlock struct {
+	record       ledger.Record
+	shardIndices []int
 }
 
 func newRepairer(n *node, bytesPerSecond int) *repairer {
@@ -43,91 +57,120 @@ func newRepairer(n *node, bytesPerSecond int) *repairer {
 			resetLimit.Do(n.repairs.resetBackoffs)
 		}
 	})
-	return &repairer{node: n, limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), square.MaxBlockLength)}
+	memoryLimit := budget.Derive(n.runtime.Network, roster.RoleStorage)[budget.RepairedShards]
+	return &repairer{
+		node: n, custodians: custodians.NewFetcher(n.runtime.Mesh, n.runtime.Network),
+		limiter:     rate.NewLimiter(rate.Limit(bytesPerSecond), square.MaxBlockLength),
+		memoryLimit: memoryLimit, memory: semaphore.NewWeighted(int64(memoryLimit)),
+		writeSlots: semaphore.NewWeighted(maxRepairWriteCount), decodingSlots: semaphore.NewWeighted(maxDecodingCount),
+	}
 }
 
 func (r *repairer) run(ctx context.Context) error {
-	var workers errgroup.Group
-	workers.SetLimit(repairWorkerCount)
+	var workers sync.WaitGroup
+	defer workers.Wait()
 	pollBacklog(ctx, r.repairs.countBacklog, func() {
 		for ctx.Err() == nil && r.health.isDiskHealthy() {
-			key, found := r.repairs.startTask(time.Now())
+			task, found := r.repairs.startTask(time.Now())
 			if !found {
 				return
 			}
-			workers.Go(func() error {
-				r.runTask(ctx, key)
-				return nil
+			// Only one task waits for its resources, so that the queue decides the order until the last moment.
+			blocks, size := r.listMissingBlocks(task.height)
+			weight := int64(min(max(size, r.memoryLimit/maxRepairCount), r.memoryLimit))
+			if r.memory.Acquire(ctx, weight) != nil || waitForBytes(ctx, r.limiter, size) != nil {
+				return
+			}
+			workers.Go(func() {
+				defer r.memory.Release(weight)
+				r.runTask(ctx, task, blocks)
 			})
 		}
 	})
-	return workers.Wait()
-}
-
-func (r *repairer) runTask(ctx context.Context, key shardstore.Key) {
-	err := r.repairBlock(ctx, key)
-	if err != nil && ctx.Err() == nil {
-		r.metrics.repairFailures.Inc()
-		r.runtime.Logger.Debug("custody repair failed", "height", key.Height, "error", err)
-	}
-	r.repairs.finishTask(key, err == nil)
-}
-
-// findShardsToRepair returns the missing custody shards of a block that is still needed.
-// An unreadable file is left to the scrubber.
-func (n *node) findShardsToRepair(key shardstore.Key) []int {
-	missingShards, err := n.shards.ListMissingShards(key, n.custodyShards)
-	if err == nil && len(missingShards) > 0 && recovery.NeedsBlock(n.replica, key.Hash) {
-		return missingShards
-	}
 	return nil
 }
 
-// repairBlock returns nil if the block needs no further repair.
-func (r *repairer) repairBlock(ctx context.Context, key shardstore.Key) error {
-	record, _ := r.replica.Ledger().Get(key.Hash)
-	missingShards := r.findShardsToRepair(key)
-	if len(missingShards) == 0 {
-		return nil
+// listMissingBlocks also returns the bytes to charge for the blocks.
+func (r *repairer) listMissingBlocks(height uint64) (blocks []missingBlock, size int) {
+	for _, summary := range r.listHeight(height) {
+		record, found := r.replica.Ledger().Get(summary.Hash)
+		if shardIndices := r.findShardsToRepair(summary); found && len(shardIndices) > 0 {
+			blocks = append(blocks, missingBlock{record, shardIndices})
+			size += max(len(shardIndices)*record.Header.Commitment.Geometry().ShardSize(), minRepairCost)
+		}
 	}
-	restoreShards, downloadSize := r.restoreShards, r.getCustodySize(record.Header)
-	if len(missingShards) > maxFetchedShardCount {
-		restoreShards, downloadSize = r.fetchBlock, record.Header.Commitment.BlockLength
+	return blocks, size
+}
+
+func (r *repairer) runTask(ctx context.Context, task repairTask, blocks []missingBlock) {
+	hasSucceeded := true
+	for _, block := range blocks {
+		if err := r.repairBlock(ctx, block, task.failureCount > 0); err != nil && ctx.Err() == nil {
+			hasSucceeded = false
+			r.metrics.repairFailures.Inc()
+			r.runtime.Logger.Debug("custody repair failed", "height", task.height, "error", err)
+		}
 	}
-	if err := waitForBytes(ctx, r.limiter, max(downloadSize, minRepairCost)); err != nil {
-		return err
+	r.repairs.finishTask(task, hasSucceeded)
+}
+
+// repairBlock returns nil if the block needs no further repair. A custodian that claims a shard without
+// supplying it may only be busy, so only a retry then downloads the whole block.
+func (r *repairer) repairBlock(ctx context.Context, block missingBlock, isRetry bool) error {
+	blockHeader := block.record.Header
+	key := shardstore.NewKey(blockHeader)
+	isStored := func() bool { return len(r.shards.FindMissingShards(key, r.custodyShards)) == 0 }
+	var err error
+	if !r.waitForDispersal(ctx, key.Hash) || !isStored() {
+		var roots *square.RootList
+		var shards map[int][]byte
+		if roots, shards, err = r.custodians.FetchShards(ctx, blockHeader, block.shardIndices); err == nil {
+			err = r.writeShards(ctx, blockHeader, func() error { return r.shards.PutShards(blockHeader, roots, shards) })
+		} else if isRetry || errors.Is(err, custodians.ErrNotHeld) {
+			err = r.decodeBlock(ctx, blockHeader)
+		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
-	defer cancel()
-	err := restoreShards(ctx, record.Header, missingShards)
 	switch {
-	case len(r.shards.FindMissingShards(key, r.custodyShards)) == 0: // also if dispersal delivered the block meanwhile
+	case isStored():
 		r.recoverer.FinishRecovery(key.Hash, recovery.StateAvailable)
 		r.metrics.repairedBlocks.Inc()
 		return nil
 	case errors.Is(err, retrieval.ErrUnavailable) || errors.Is(err, context.DeadlineExceeded):
-		r.recoverer.StartRecovery(record)
+		r.recoverer.StartRecovery(block.record)
 	}
 	return cmp.Or(err, errors.New("the fetched block was not stored"))
 }
 
-// fetchBlock relies on handleBlock to store the custody shards.
-func (r *repairer) fetchBlock(ctx context.Context, blockHeader header.Header, _ []int) error {
-	return r.replica.FetchBlock(ctx, blockHeader)
+// waitForDispersal reports whether a download of the block was in progress and has succeeded. A late node thus fetches nothing twice.
+func (r *repairer) waitForDispersal(ctx context.Context, hash header.Hash) bool {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	return r.replica.WaitForDownload(ctx, hash)
 }
 
-func (r *repairer) restoreShards(ctx context.Context, blockHeader header.Header, shardIndices []int) error {
-	roots, shards, err := r.fetchShards(ctx, blockHeader, shardIndices)
-	if err != nil {
+func (r *repairer) writeShards(ctx context.Context, blockHeader header.Header, write func() error) error {
+	if err := r.writeSlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	return r.writeDurably(blockHeader, func() error { return r.shards.PutShards(blockHeader, roots, shards) })
+	defer r.writeSlots.Release(1)
+	err := write()
+	if err != nil {
+		r.health.reportWriteFailure(r.getCustodySize(blockHeader), err)
+	}
+	return err
 }
 
-func (n *node) fetchShards(
-	ctx context.Context, blockHeader header.Header, shardIndices []int,
-) (*square.RootList, map[int][]byte, error) {
-	return loadShards(shardIndices, func(shardIndex int) (*square.RootList, []byte, error) {
-		return n.replica.FetchShard(ctx, blockHeader, shardIndex)
-	})
+// decodeBlock relies on handleBlock to store the custody shards.
+func (r *repairer) decodeBlock(ctx context.Context, blockHeader header.Header) error {
+	if err := r.decodingSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.decodingSlots.Release(1)
+	if err := waitForBytes(ctx, r.limiter, max(blockHeader.Commitment.BlockLength, minDecodingCost)); err != nil {
+		return err
+	}
+	r.metrics.decodedRepairs.Inc()
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	return r.replica.FetchBlock(ctx, blockHeader)
 }

@@ -1,45 +1,70 @@
 package storage
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/store/ledger"
 )
 
-func TestRepairQueueServesNewestFirstAndRescansOverflow(t *testing.T) {
-	const head = maxRepairTaskCount + 1000
+func TestRepairQueueOrdersByRankAndThenNewestFirstAndRescansOverflow(t *testing.T) {
 	queue := newRepairQueue()
-	for height := uint64(head); height > 0; height-- {
-		queue.addTask(newKey(height, 0), head)
+	queue.capacity = 4
+	for index, rank := range []int{2, 1, 2, 1, 1, 2} {
+		queue.addTask(uint64(index)+1, rank)
 	}
-	if !queue.addTask(newKey(head+1, 0), head+1) {
+	if !queue.addTask(7, urgentRank) {
 		t.Fatal("old heights left no room for a new block")
 	}
-	if backlog := queue.countBacklog(); backlog != head+1 || len(queue.tasks) > maxRepairTaskCount {
-		t.Fatalf("backlog %d with %d tasks, expected %d with at most %d", backlog, len(queue.tasks), head+1, maxRepairTaskCount)
+	if _, needsScan := queue.takeOverflow(); needsScan || queue.countBacklog() != 7 || len(queue.heights) != 5 {
+		t.Fatalf("needsScan %t and backlog %d with %d tasks, expected false and 7 with 5", needsScan, queue.countBacklog(), len(queue.heights))
 	}
-	expectedHeight := uint64(head + 1)
-	for ; len(queue.tasks) > 0; expectedHeight-- {
-		key, _ := queue.startTask(time.Now().Add(repairDelay))
-		if key.Height != expectedHeight {
-			t.Fatalf("started height %d, expected %d", key.Height, expectedHeight)
-		}
-		queue.finishTask(key, true)
+	var heights []uint64
+	for len(queue.heights) > 0 {
+		task, _ := queue.startTask(time.Now().Add(repairDelay))
+		heights = append(heights, task.height)
+		queue.finishTask(task, true)
 	}
-	if heights, _ := queue.takeUnscanned(); heights != (heightRange{1, expectedHeight}) {
-		t.Errorf("unscanned heights %v, expected 1 to %d", heights, expectedHeight)
+	if expected := []uint64{7, 4, 2, 3, 1}; !slices.Equal(heights, expected) {
+		t.Errorf("started heights %v, expected %v", heights, expected)
+	}
+	if _, needsScan := queue.takeOverflow(); !needsScan {
+		t.Error("the refused heights are not scanned again")
 	}
 }
 
 func TestRepairQueueDropsFailingTaskOnlyDuringOverflow(t *testing.T) {
 	for overflowCount, expectedTaskCount := range []int{1, 0} {
 		queue := newRepairQueue()
-		queue.addTask(newKey(1, 0), 1)
+		queue.addTask(1, 1)
 		queue.overflowCount = overflowCount
 		for range maxOverflowFailureCount {
-			queue.finishTask(newKey(1, 0), false)
+			task, _ := queue.startTask(time.Now().Add(time.Hour))
+			queue.finishTask(task, false)
 		}
-		if len(queue.tasks) != expectedTaskCount {
-			t.Errorf("overflowCount %d: %d tasks, expected %d", overflowCount, len(queue.tasks), expectedTaskCount)
+		if len(queue.heights) != expectedTaskCount {
+			t.Errorf("overflowCount %d: %d tasks, expected %d", overflowCount, len(queue.heights), expectedTaskCount)
 		}
+	}
+}
+
+func TestRecentBlocksRankFirstAndThenThoseWithTheFewestConnectedSigners(t *testing.T) {
+	const head = 2 * urgentHeightCount
+	// This node has index 0, and node 1 is not connected.
+	peers := []roster.NodeID{{Index: 2}, {Index: 3}, {Index: 4}, {Index: 5}}
+	previousRank := -1
+	for _, block := range []struct {
+		height  uint64
+		signers byte
+	}{{head - urgentHeightCount + 1, 0b111100}, {1, 0b001111}, {2, 0b011101}, {head - urgentHeightCount, 0b111100}} {
+		certificate := append(make(header.Certificate, 1+header.VoteSize), block.signers)
+		rank := rankBlock(ledger.Record{Header: header.Header{Height: block.height}, Certificate: certificate}, head, peers)
+		if rank <= previousRank {
+			t.Errorf("height %d with signers %06b has rank %d, expected more than %d", block.height, block.signers, rank, previousRank)
+		}
+		previousRank = rank
 	}
 }

@@ -131,10 +131,10 @@ func (v *voter) commitBlock(blockHeader header.Header, storeShards func() error)
 	}
 }
 
-// mustWait reports whether a vote for blockHeader needs a higher head, or an allocation that admits its term.
-// A repeated vote needs no allocation, because it equals a delayed message.
+// mustWait reports whether a vote for blockHeader needs a higher head, the other headers of its height, or an
+// allocation that admits its term. A repeated vote needs no allocation, because it equals a delayed message.
 func (v *voter) mustWait(blockHeader header.Header) bool {
-	return v.replica.IsAboveHeightLimit(blockHeader.Height) ||
+	return v.replica.IsAboveHeightLimit(blockHeader.Height) || blockHeader.Height <= v.replica.GetUnsyncedHeight() ||
 		!v.replica.IsAdmittedByTerm(blockHeader) && !v.record.hasClaim(shardstore.NewKey(blockHeader))
 }
 

@@ -41,6 +41,8 @@ const (
 	// MemberReplies and AnonymousReplies answer requests on server links.
 	MemberReplies
 	AnonymousReplies
+	// RepairedShards are on their way from other storage nodes to the disk.
+	RepairedShards
 	// RecoveryCells wait at an exit, and Uploads on their way there.
 	RecoveryCells
 	Uploads
@@ -126,6 +128,9 @@ func Derive(network *roster.Network, role roster.Role) Sizes {
 	sizes[HistoricalBlocks] = largestBlock
 	// Half of it holds the blocks of one epoch's repair and a new one.
 	sizes[ShardWrites] = 8 * largestBlock
+	if role == roster.RoleStorage {
+		sizes[RepairedShards] = largestBlock
+	}
 	if role == roster.RoleRelay {
 		sizes[HistoricalBlocks], sizes[ShardWrites] = 4*largestBlock, 4*largestBlock
 		sizes[SampledSquares], sizes[ExitSquares], sizes[Rebuilds] = 48*mebibyte, 240*mebibyte, largestBlock

@@ -51,6 +51,8 @@ type Candidate struct {
 	FromProducer bool
 	// FromLightNode marks a header that a light node has offered, with or without a CertifiedOffer.
 	FromLightNode bool
+	// AreCertificatesVerified means that the caller has verified the storage certificate and the joint certificate of Record.
+	AreCertificatesVerified bool
 }
 
 // RefusalError reports a header that exceeds one of this node's limits. Unlike
@@ -213,12 +215,15 @@ func (a *Controller) verifyFacts(c Candidate, hash header.Hash, missing ledger.F
 	if missing.Has(ledger.FlagShardRoots) && c.Record.ShardRoots.ComputeRowRoot() != commitment.RowRoot {
 		return errors.New("shard roots do not hash to the row root")
 	}
-	if missing.Has(ledger.FlagCertified) && c.Origin != OriginLocal {
+	if c.AreCertificatesVerified || c.Origin == OriginLocal {
+		missing &^= ledger.FlagCertified | ledger.FlagJointCertified
+	}
+	if missing.Has(ledger.FlagCertified) {
 		if err := c.Record.Certificate.VerifyStorageOnly(a.network, hash); err != nil {
 			return err
 		}
 	}
-	if missing.Has(ledger.FlagJointCertified) && c.Origin != OriginLocal {
+	if missing.Has(ledger.FlagJointCertified) {
 		if err := c.Record.JointCertificate.VerifyJoint(a.network, hash); err != nil {
 			return err
 		}

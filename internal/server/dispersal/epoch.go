@@ -44,7 +44,7 @@ func (r *Replica) getHeightLimit() uint64 {
 }
 
 func (r *Replica) getRetention() service.Retention {
-	wasCaughtUp, head := r.IsCaughtUp(), r.ledger.Head()
+	wasCaughtUp, head := r.GetUnsyncedHeight() == 0, r.ledger.Head()
 	// A renewed block outlives the higher ones.
 	hasBlocks := r.ledger.PrunedHeight() < head || slices.ContainsFunc(r.ledger.ListSummaries(1, head, math.MaxInt), ledger.Summary.IsCertifiedBlock)
 	return service.Retention{HasBlocks: hasBlocks, IsCaughtUp: wasCaughtUp}

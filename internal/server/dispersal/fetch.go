@@ -65,13 +65,19 @@ func newFetchTable(runtime *service.Runtime) *fetchTable {
 	}
 }
 
+// WaitForDownload reports whether the block of hash was being downloaded, and has been verified and passed to OnBlock.
+func (r *Replica) WaitForDownload(ctx context.Context, hash header.Hash) bool {
+	d := r.downloads.Get(hash)
+	return d != nil && d.Wait(ctx)
+}
+
 // FetchBlock obtains and verifies a whole block, and returns after OnBlock, even
 // if the block was cached. It fails with a *square.FraudError after OnFraud,
 // retrieval.ErrUnavailable after OnUnavailable, transport.ErrBusy if too many
 // fetches are pending, a *RefusalError, or the error of ctx.
 func (r *Replica) FetchBlock(ctx context.Context, blockHeader header.Header) error {
 	hash := blockHeader.Hash()
-	if d := r.downloads.Get(hash); d != nil && d.Wait(ctx) {
+	if r.WaitForDownload(ctx, hash) {
 		return nil
 	} else if err := cmp.Or(ctx.Err(), r.ctx.Err()); err != nil {
 		return err

@@ -22,6 +22,9 @@ func (r *Replica) registerMetrics() {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "dasnet_ledger_head", Help: "Highest certified height."},
 		func() float64 { return float64(r.ledger.Head()) })
 	factory.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "dasnet_ledger_unsynced_heights", Help: "Old heights whose headers the server has yet to compare with its peers."},
+		func() float64 { return float64(r.CountUnsyncedHeights()) })
+	factory.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "dasnet_ledger_joint_head", Help: "Highest height with a joint certificate."},
 		func() float64 { return float64(r.ledger.JointHead()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{

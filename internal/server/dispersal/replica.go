@@ -76,6 +76,8 @@ type Events struct {
 type SyncStatus interface {
 	Ready() <-chan struct{}
 	IsCaughtUp() bool
+	GetUnsyncedHeight() uint64
+	CountUnsyncedHeights() uint64
 	GetPeerPrunedHeight() uint64
 	IsPrunedByPeers(height uint64) bool
 	GetNetworkPrunedHeight() uint64
@@ -166,7 +168,7 @@ func NewReplica(runtime *service.Runtime, shards *shardstore.Store, events Event
 	r.ctx, r.downloads = r.tasks.Context(), r.newDownloadTable()
 	fraudConfig := fraud.Config{Runtime: runtime, Tasks: r.tasks, Peers: r.peers, Ledger: records}
 	r.fraudPulls, r.fraudFiles = fraud.NewPuller(fraudConfig), &fraud.Files{Config: fraudConfig}
-	r.source = readSource{ledger: records, cache: r.cache, shards: shards, isCaughtUp: r.IsCaughtUp, listReported: r.listReportedRecords}
+	r.source = readSource{ledger: records, cache: r.cache, shards: shards, getUnsyncedHeight: r.GetUnsyncedHeight, listReported: r.listReportedRecords}
 	shards.SetRetentionCheck(r.isFileRetained)
 	blockcache.ReserveFirstBuffers(runtime)
 	r.registerMetrics()

@@ -21,7 +21,7 @@ func (r *Replica) isFileRetained(key shardstore.Key, retention time.Duration) bo
 		return r.ledger.IsRetained(record, retention+witness.GetReceiptMargin(r.runtime.Network))
 	}
 	// Until catch-up, the record may be one that the ledger has lost.
-	return !r.IsCaughtUp() && !r.ledger.IsPruned(key.Height, key.Hash)
+	return key.Height <= r.GetUnsyncedHeight() && !r.ledger.IsPruned(key.Height, key.Hash)
 }
 
 // renewRetention restarts the retention of a block that is about to get a receipt. The rate

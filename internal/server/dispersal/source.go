@@ -16,19 +16,20 @@ import (
 // readSource implements retrieval.Source. It offers only the systematic shards
 // of a cached block: they rebuild it, and a reader cannot force an extension.
 type readSource struct {
-	ledger     *ledger.Ledger
-	cache      *blockcache.Cache
-	shards     *shardstore.Store
-	isCaughtUp func() bool
+	ledger            *ledger.Ledger
+	cache             *blockcache.Cache
+	shards            *shardstore.Store
+	getUnsyncedHeight func() uint64
 	// listReported lists the records of a range without an upper bound.
 	listReported func(firstHeight uint64, limit int) []ledger.Record
 }
 
 func (s readSource) GetBounds() (retrieval.Bounds, error) {
-	if !s.isCaughtUp() {
+	unsyncedHeight := s.getUnsyncedHeight()
+	if unsyncedHeight == math.MaxUint64 {
 		return retrieval.Bounds{}, retrieval.ErrNotReady
 	}
-	return retrieval.Bounds{PrunedHeight: s.ledger.PrunedHeight(), Head: s.ledger.Head()}, nil
+	return retrieval.Bounds{PrunedHeight: s.ledger.PrunedHeight(), Head: s.ledger.Head(), UnsyncedHeight: unsyncedHeight}, nil
 }
 
 func (s readSource) ListEntries(firstHeight, lastHeight uint64, limit int) []retrieval.Entry {

@@ -19,8 +19,8 @@ const downloadedHeightCount = 2
 func (r *Replica) newSyncer() *headersync.Syncer {
 	return headersync.New(headersync.Config{
 		Runtime: r.runtime, Tasks: r.tasks, Peers: r.peers, Ledger: r.ledger, Admission: r.admission,
-		StoreRecord: func(record ledger.Record) error {
-			_, _, err := r.storeCandidate(admission.Candidate{Record: record, Origin: admission.OriginSync})
+		StoreCandidate: func(candidate admission.Candidate) error {
+			_, _, err := r.storeCandidate(candidate)
 			return err
 		},
 		OnSummary: r.reconcileSummary,

@@ -3,6 +3,7 @@ package headersync
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,12 +12,18 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/roster"
-	"github.com/baltra/dasnet/internal/server/dispersalproto"
+	"github.com/baltra/dasnet/internal/server/term"
 )
 
-// catchUpLogInterval separates the log lines that name the members which catch-up waits for.
-const catchUpLogInterval = 10 * time.Second
+const (
+	// RecentHeightCount heights below the head are all that a vote, a promise or a report to a producer depends on.
+	// A seal reaches furthest. The older heights are fetched in the background.
+	RecentHeightCount = term.HistoryLength + epoch.MaxLeadHeights
+	// catchUpLogInterval separates the log lines that name the members which catch-up waits for.
+	catchUpLogInterval = 10 * time.Second
+)
 
 // catchUp fetches what one generation of the ledger may lack. docs/durability.md explains its quorums.
 type catchUp struct {
@@ -29,13 +36,16 @@ type catchUp struct {
 	// isFinished allows the server to answer. isCurrent additionally means that it has the headers of a
 	// start quorum. Only a relay is finished before it is current.
 	isFinished, isCurrent atomic.Bool
+	// unsyncedHeight is valid once isFinished is set. See Syncer.GetUnsyncedHeight.
+	unsyncedHeight atomic.Uint64
 
 	asked roster.NodeSet // owned by waitForTips
 	// tips maps each peer whose tip is merged to Inventory.IsCurrent.
 	tips sync.Map
 }
 
-// runCatchUp fetches what the peers have learned since the head was syncedHead, and returns the new synced head.
+// runCatchUp fetches the recent heights that peers have learned since the head was syncedHead, starts
+// the fetch of the older ones, and returns the new synced head.
 func (s *Syncer) runCatchUp(syncedHead uint64) uint64 {
 	c := &catchUp{syncer: s, asked: roster.NodeSet{}}
 	c.generation, _ = s.Ledger.GetGeneration()
@@ -43,23 +53,59 @@ func (s *Syncer) runCatchUp(syncedHead uint64) uint64 {
 	if previous := s.catchUp.Swap(c); previous != nil {
 		previous.cancel()
 	}
+	var head, unsyncedHeight uint64
 	if s.Runtime.Self.Role == roster.RoleStorage {
-		syncedHead = c.becomeCurrent(syncedHead)
+		head, unsyncedHeight = c.becomeCurrent(syncedHead)
 	} else {
-		c.waitForTips(c.checkEitherRole)
-		syncedHead = s.fillGaps(c.ctx, syncedHead, pageFromSample)
-		defer s.Tasks.Go(func() { c.becomeCurrent(syncedHead) })
+		c.waitForTips(func() error { return s.checkEitherRole(c.hasAnswered) })
+		head, unsyncedHeight = c.fillRecentHeights(syncedHead, pageFromSample)
+		defer s.Tasks.Go(func() { c.becomeCurrent(head) })
 	}
+	c.unsyncedHeight.Store(unsyncedHeight)
 	c.isFinished.Store(c.ctx.Err() == nil)
-	return syncedHead
+	if unsyncedHeight > 0 {
+		s.Tasks.Go(func() { c.fillOldHeights(unsyncedHeight, syncedHead) })
+	}
+	return head
 }
 
-// IsCaughtUp reports whether Ready is closed and the ledger has lost no record
-// since it caught up. Only then does a lookup that found nothing, made before
-// this call, show that the record does not exist.
+// fillRecentHeights returns the head at which it began, and the highest height that it has left for fillOldHeights, or 0.
+func (c *catchUp) fillRecentHeights(syncedHead uint64, mode pageMode) (head, unsyncedHeight uint64) {
+	head = c.syncer.Ledger.Head()
+	fill := gapFill{syncedHead: syncedHead, endHeight: head - min(head, RecentHeightCount), mode: mode}
+	return head, c.syncer.fillGaps(c.ctx, head, fill)
+}
+
+func (c *catchUp) fillOldHeights(lastHeight, syncedHead uint64) {
+	startTime := time.Now()
+	fill := gapFill{syncedHead: syncedHead, mode: pageFromQuorum, onProgress: c.unsyncedHeight.Store}
+	if c.syncer.fillGaps(c.ctx, lastHeight, fill); c.ctx.Err() == nil {
+		c.unsyncedHeight.Store(0)
+		c.syncer.Runtime.Logger.Info("caught up with the old headers", "duration", time.Since(startTime).Round(time.Millisecond))
+	}
+}
+
+// IsCaughtUp reports whether Ready is closed and the ledger has lost no record since it fetched the recent heights.
 func (s *Syncer) IsCaughtUp() bool { return s.getFinishedCatchUp() != nil }
 
-// IsCurrent reports whether this server has the header of every receipt that it has witnessed, in any of its runs.
+// GetUnsyncedHeight returns the height up to which the ledger may lack records that peers have: math.MaxUint64 unless IsCaughtUp,
+// and 0 once it lacks none. A lookup that found nothing proves an absence only above the results of calls before and after it.
+func (s *Syncer) GetUnsyncedHeight() uint64 {
+	if c := s.getFinishedCatchUp(); c != nil {
+		return c.unsyncedHeight.Load()
+	}
+	return math.MaxUint64
+}
+
+// CountUnsyncedHeights returns the number of retained heights up to GetUnsyncedHeight, or 0 unless IsCaughtUp.
+func (s *Syncer) CountUnsyncedHeights() uint64 {
+	if height := s.GetUnsyncedHeight(); height != math.MaxUint64 {
+		return height - min(height, s.getSyncFloor())
+	}
+	return 0
+}
+
+// IsCurrent reports whether this server has the header of every recent receipt that it has witnessed, in any of its runs.
 func (s *Syncer) IsCurrent() bool {
 	c := s.getFinishedCatchUp()
 	return c != nil && c.isCurrent.Load()
@@ -77,9 +123,9 @@ func (s *Syncer) getFinishedCatchUp() *catchUp {
 	return nil
 }
 
-// becomeCurrent fetches the headers of a start quorum, and returns the new synced head. It gives the relays
+// becomeCurrent is fillRecentHeights from a start quorum. It gives the relays
 // RequestTimeout even if the storage nodes suffice, because they know the headers if every storage disk is old.
-func (c *catchUp) becomeCurrent(syncedHead uint64) uint64 {
+func (c *catchUp) becomeCurrent(syncedHead uint64) (head, unsyncedHeight uint64) {
 	network, start := c.syncer.Runtime.Network, time.Now()
 	c.waitForTips(func() error {
 		if err := network.CheckStartQuorum(c.hasAnswered, c.isPeerCurrent); err != nil || time.Since(start) >= RequestTimeout {
@@ -87,18 +133,18 @@ func (c *catchUp) becomeCurrent(syncedHead uint64) uint64 {
 		}
 		return network.CheckCount(roster.RoleRelay, len(network.Relays)/2+1, c.hasAnswered)
 	})
-	syncedHead = c.syncer.fillGaps(c.ctx, syncedHead, pageFromAll)
+	head, unsyncedHeight = c.fillRecentHeights(syncedHead, pageFromAll)
 	c.isCurrent.Store(c.ctx.Err() == nil)
-	return syncedHead
+	return head, unsyncedHeight
 }
 
 // checkEitherRole ends a relay's catch-up. Its vote excludes no other header, so it needs only
 // one of the two roles, and storage nodes cannot keep it from starting.
-func (c *catchUp) checkEitherRole() error {
-	network := c.syncer.Runtime.Network
+func (s *Syncer) checkEitherRole(hasAnswered func(roster.NodeID) bool) error {
+	network := s.Runtime.Network
 	const selfCount = 1
-	storageError := network.CheckCount(roster.RoleStorage, network.StorageFaultCount()+1, c.hasAnswered)
-	relayError := network.CheckCount(roster.RoleRelay, len(network.Relays)/2+1+selfCount, c.hasAnswered)
+	storageError := network.CheckCount(roster.RoleStorage, network.StorageFaultCount()+1, hasAnswered)
+	relayError := network.CheckCount(roster.RoleRelay, len(network.Relays)/2+1+selfCount, hasAnswered)
 	if storageError == nil || relayError == nil {
 		return nil
 	}
@@ -143,7 +189,7 @@ func (c *catchUp) collectTip(peer roster.NodeID) {
 	for !c.isCurrent.Load() {
 		delay := syncRetryInterval
 		// A tip whose head exceeds this node's height limit does not count yet.
-		tip, isMerged := s.syncWithPeer(c.ctx, peer, dispersalproto.HeightRange{}, false)
+		tip, isMerged := s.syncTip(c.ctx, peer, false)
 		if isMerged && tip.Head <= max(s.Ledger.Head(), tip.PrunedHeight) && c.copyTerm(peer, tip.IsCurrent) {
 			c.tips.Store(peer, tip.IsCurrent)
 			timing.SendSignal(s.linkUp)

@@ -85,7 +85,7 @@ func (s *Syncer) refreshStorageRetention() {
 	for _, peer := range s.Peers.SampleConnected(s.Peers.Storage, peerCount) {
 		s.Tasks.Go(func() {
 			if s.FetchAdmissionFloor(peer); isTrailing {
-				s.syncWithPeer(s.Tasks.Context(), peer, dispersalproto.HeightRange{}, true)
+				s.syncTip(s.Tasks.Context(), peer, true)
 			}
 		})
 	}

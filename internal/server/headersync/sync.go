@@ -9,7 +9,6 @@ import (
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
-	"github.com/baltra/dasnet/internal/server/admission"
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
@@ -28,6 +27,8 @@ const (
 	// pagePeersPerRole storage nodes, and as many relays, are asked for a page
 	// one after another.
 	pagePeersPerRole = 3
+	// maxPendingPageCount pages cover three round trips of 250 ms at the rate at which two cores verify them.
+	maxPendingPageCount = 12
 )
 
 // pageMode selects how syncPage asks peers.
@@ -40,6 +41,9 @@ const (
 	// pageFromAll asks all remaining peers before it takes a height as skipped,
 	// because a single one may have a disk that is not old.
 	pageFromAll
+	// pageFromQuorum is pageFromAll, and fails unless those that answer pass checkHistoryQuorum.
+	// The start quorum does not suffice for it, because its members may have left since.
+	pageFromQuorum
 )
 
 // getSyncFloor returns the highest height that anti-entropy skips. A fetched
@@ -63,11 +67,11 @@ func (s *Syncer) runSync() {
 		if _, isIntact := s.Ledger.GetGeneration(); isIntact && !s.IsCaughtUp() {
 			syncedHead = s.runCatchUp(0)
 		}
-		if head := s.Ledger.Head(); head > syncedHead+TipHeightCount/2 {
-			syncedHead = s.fillGaps(s.Tasks.Context(), syncedHead, pageFromSample)
-		} else {
-			syncedHead = head
+		head := s.Ledger.Head()
+		if head > syncedHead+TipHeightCount/2 {
+			s.fillGaps(s.Tasks.Context(), head, gapFill{syncedHead: syncedHead, endHeight: syncedHead - min(syncedHead, header.HeightWindow)})
 		}
+		syncedHead = head
 		s.adoptPrunedHeight()
 		if time.Since(pageTime) >= PageInterval {
 			if cursor <= s.getSyncFloor() {
@@ -79,20 +83,59 @@ func (s *Syncer) runSync() {
 	}
 }
 
-// fillGaps fetches, newest first, each page that has a height without a record
-// or that may have changed since the head was syncedHead. It returns the head
-// at which it began.
-func (s *Syncer) fillGaps(ctx context.Context, syncedHead uint64, mode pageMode) uint64 {
-	head := s.Ledger.Head()
-	for cursor := head; cursor > s.getSyncFloor() && ctx.Err() == nil; {
-		if page := s.getPage(cursor); cursor+header.HeightWindow < syncedHead && s.hasEveryHeight(page) {
-			cursor = page.First - 1
-		} else {
-			cursor = s.syncPage(ctx, page, mode)
+// gapFill holds the parameters of fillGaps.
+type gapFill struct {
+	// syncedHead is the head at which the ledger was last complete. Pages from there on may have changed.
+	syncedHead uint64
+	// endHeight is the highest height that need not be fetched.
+	endHeight uint64
+	mode      pageMode
+	// onProgress, if set, receives the highest height that remains.
+	onProgress func(uint64)
+}
+
+// fillGaps fetches the pages from lastHeight downward, several at a time. It
+// returns the highest height that remains, or 0 if no retained one does.
+func (s *Syncer) fillGaps(ctx context.Context, lastHeight uint64, fill gapFill) uint64 {
+	var pages sync.WaitGroup
+	defer pages.Wait()
+	pagesContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var results []chan uint64 // of the pending pages, highest first
+	for nextHeight := lastHeight; lastHeight > max(fill.endHeight, s.getSyncFloor()) && ctx.Err() == nil; {
+		for len(results) == 0 || len(results) < maxPendingPageCount && nextHeight > max(fill.endHeight, s.getSyncFloor()) {
+			page, result := s.getPage(nextHeight), make(chan uint64, 1)
+			results, nextHeight = append(results, result), page.First-1
+			pages.Go(func() { result <- s.fillPage(pagesContext, page, fill) })
+		}
+		lastHeight, results = min(lastHeight, <-results[0]), results[1:]
+		nextHeight = min(nextHeight, lastHeight)
+		if fill.onProgress != nil && lastHeight > s.getSyncFloor() && ctx.Err() == nil {
+			fill.onProgress(lastHeight)
 		}
 	}
-	s.syncExceptions(ctx, mode)
-	return head
+	if lastHeight > s.getSyncFloor() {
+		return lastHeight
+	}
+	s.syncExceptions(ctx, fill.mode)
+	return 0
+}
+
+// fillPage repeats syncPage until it succeeds or ctx ends, unless the ledger had every certificate of page at fill.syncedHead.
+func (s *Syncer) fillPage(ctx context.Context, page dispersalproto.HeightRange, fill gapFill) (previousHeight uint64) {
+	if page.Last+header.HeightWindow < fill.syncedHead && s.hasEveryHeight(page, ledger.FlagCertified|ledger.FlagRejected) {
+		return page.First - 1
+	}
+	for previousHeight = page.Last; previousHeight >= page.Last && ctx.Err() == nil; {
+		// The ledger drops the records that exceed its memory before they are committed. The recent heights fit.
+		if page.Last+RecentHeightCount <= s.Ledger.Head() && s.Ledger.Flush(ctx) != nil {
+			timing.Sleep(ctx, TipInterval)
+			continue
+		}
+		page.First = max(page.First, s.getSyncFloor()+1)
+		previousHeight = s.syncPage(ctx, page, fill.mode)
+	}
+	return previousHeight
 }
 
 // syncExceptions fetches, newest first, the certified records that peers retain below their pruned height.
@@ -110,16 +153,26 @@ func (s *Syncer) getPage(lastHeight uint64) dispersalproto.HeightRange {
 	return dispersalproto.HeightRange{First: max(s.getSyncFloor(), lastHeight-min(lastHeight, PageHeightCount)) + 1, Last: lastHeight}
 }
 
-func (s *Syncer) hasEveryHeight(page dispersalproto.HeightRange) bool {
-	summaries := s.Ledger.ListSummaries(page.First, page.Last, dispersalproto.MaxInventoryCount)
+// hasEveryHeight reports whether each height of page has a record with one of flags.
+func (s *Syncer) hasEveryHeight(page dispersalproto.HeightRange, flags ledger.Flags) bool {
+	summaries := slices.DeleteFunc(s.Ledger.ListSummaries(page.First, page.Last, dispersalproto.MaxInventoryCount), func(summary ledger.Summary) bool {
+		return !summary.Flags.Has(flags)
+	})
 	heights := slices.CompactFunc(summaries, func(left, right ledger.Summary) bool { return left.Height == right.Height })
 	return page.First+uint64(len(heights)) > page.Last
 }
 
-// syncPage merges page from one peer after another,
-// until two have answered and no height is missing. It returns the highest
-// height below the page at which one of them has a record, or 0. If nobody
-// answers, it returns page.Last after a delay.
+// checkHistoryQuorum accepts the servers on whose word an old height counts as skipped.
+func (s *Syncer) checkHistoryQuorum(hasAnswered func(roster.NodeID) bool) error {
+	if s.Runtime.Self.Role == roster.RoleRelay {
+		return s.checkEitherRole(hasAnswered)
+	}
+	return s.Runtime.Network.CheckCount(roster.RoleStorage, s.Runtime.Network.Quorum(), hasAnswered)
+}
+
+// syncPage merges page from one peer after another, until two have answered and neither
+// a height of page nor the one below is missing. It returns the highest height below the page
+// at which one of them has a record, or 0. If too few answer, it returns page.Last after a delay.
 func (s *Syncer) syncPage(ctx context.Context, page dispersalproto.HeightRange, mode pageMode) uint64 {
 	isPeriodic := mode == pagePeriodic
 	if page.First > page.Last {
@@ -129,20 +182,24 @@ func (s *Syncer) syncPage(ctx context.Context, page dispersalproto.HeightRange, 
 	defer cancel()
 	var requests sync.WaitGroup
 	var mutex sync.Mutex
-	previousHeight, answerCount, finished := s.Ledger.FindHeightBelow(page.First), 0, make(chan struct{}, 1)
-	asked := roster.NodeSet{}
+	previousHeight, finished, lock := s.Ledger.FindHeightBelow(page.First), make(chan struct{}, 1), newMergeLock(RequestTimeout)
+	asked, answered := roster.NodeSet{}, roster.NodeSet{}
+	// Peers that are catching up themselves have a page before they have the next one.
+	isContiguous := func() bool {
+		return max(previousHeight, s.getSyncFloor()) >= page.First-1 && s.hasEveryHeight(page, ledger.FlagHeader)
+	}
 	askPeer := func(peer roster.NodeID) {
 		asked[peer] = true
 		requests.Go(func() {
 			defer timing.SendSignal(finished)
-			inventory, isMerged := s.syncWithPeer(ctx, peer, page, isPeriodic)
+			inventory, isMerged := s.syncWithPeer(ctx, peer, page, isPeriodic, lock)
 			if !isMerged {
 				return
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			previousHeight = max(previousHeight, min(inventory.PreviousHeight, page.First-1))
-			if answerCount++; answerCount >= 2 && s.hasEveryHeight(page) {
+			if answered[peer] = true; len(answered) >= 2 && isContiguous() {
 				cancel()
 			}
 		})
@@ -154,21 +211,33 @@ func (s *Syncer) syncPage(ctx context.Context, page dispersalproto.HeightRange, 
 		}
 	}
 	requests.Wait()
-	if mode == pageFromAll && !s.hasEveryHeight(page) {
+	if mode >= pageFromAll && !isContiguous() {
 		for _, peer := range slices.DeleteFunc(s.Peers.ListConnected(), asked.Has) {
 			askPeer(peer)
 		}
 		requests.Wait()
 	}
-	if answerCount == 0 {
+	hasAnswered := func(node roster.NodeID) bool { return answered.Has(node) || node == s.Runtime.Self }
+	switch {
+	case len(answered) == 0:
 		timing.Sleep(ctx, syncRetryInterval)
-		return page.Last
+	case mode == pageFromQuorum && !isContiguous() && s.checkHistoryQuorum(hasAnswered) != nil:
+		timing.Sleep(ctx, PageInterval)
+	default:
+		return previousHeight
 	}
-	return previousHeight
+	return page.Last
+}
+
+// syncTip is syncWithPeer for the tip of peer.
+func (s *Syncer) syncTip(ctx context.Context, peer roster.NodeID, isPeriodic bool) (_ dispersalproto.Inventory, isMerged bool) {
+	return s.syncWithPeer(ctx, peer, dispersalproto.HeightRange{}, isPeriodic, s.tipLock)
 }
 
 // syncWithPeer fetches the facts in heights that peer has and this node lacks.
-func (s *Syncer) syncWithPeer(ctx context.Context, peer roster.NodeID, heights dispersalproto.HeightRange, isPeriodic bool) (_ dispersalproto.Inventory, isMerged bool) {
+func (s *Syncer) syncWithPeer(
+	ctx context.Context, peer roster.NodeID, heights dispersalproto.HeightRange, isPeriodic bool, lock mergeLock,
+) (_ dispersalproto.Inventory, isMerged bool) {
 	reply, err := s.requestInventory(ctx, peer, heights, isPeriodic)
 	if err != nil {
 		return dispersalproto.Inventory{}, false
@@ -184,8 +253,8 @@ func (s *Syncer) syncWithPeer(ctx context.Context, peer roster.NodeID, heights d
 		// syncExceptions fetches these if other peers agree. One peer's may have expired everywhere else.
 		inventory.Summaries = slices.DeleteFunc(inventory.Summaries, func(summary ledger.Summary) bool { return summary.Height+TipHeightCount < inventory.Head })
 	}
-	for batch := range slices.Chunk(inventory.Summaries, dispersalproto.MaxRecordsPerRequest) {
-		if !s.fetchRecords(ctx, peer, batch) {
+	for summaries := range slices.Chunk(inventory.Summaries, PageHeightCount) {
+		if !s.mergeRecords(ctx, peer, summaries, lock) {
 			return dispersalproto.Inventory{}, false
 		}
 	}
@@ -193,47 +262,4 @@ func (s *Syncer) syncWithPeer(ctx context.Context, peer roster.NodeID, heights d
 		s.OnSummary(peer, summary, max(inventory.Head, s.Ledger.Head()))
 	}
 	return inventory, true
-}
-
-func (s *Syncer) listIncompleteRecords(summaries []ledger.Summary) (hashes []header.Hash) {
-	floor := s.Ledger.GetAdmissionFloor()
-	for _, summary := range summaries {
-		_, missing := s.Admission.FindMissingFacts(summary.Hash, summary.Flags&dispersalproto.TransferableFlags)
-		if missing != 0 && summary.Height > floor && !s.IsPrunedByPeers(summary.Height) &&
-			(missing.Has(ledger.FlagCertified) || !s.Ledger.IsPruned(summary.Height, summary.Hash)) {
-			hashes = append(hashes, summary.Hash)
-		}
-	}
-	return hashes
-}
-
-// fetchRecords reports whether peer supplied valid records for the summaries.
-func (s *Syncer) fetchRecords(ctx context.Context, peer roster.NodeID, summaries []ledger.Summary) bool {
-	if len(s.listIncompleteRecords(summaries)) == 0 {
-		return true
-	}
-	select {
-	case s.mergeSlot <- struct{}{}:
-		defer func() { <-s.mergeSlot }()
-	case <-time.After(syncHedgeDelay):
-	}
-	hashes := s.listIncompleteRecords(summaries)
-	if len(hashes) == 0 {
-		return true
-	}
-	reply, err := s.Peers.SendRequest(ctx, RequestTimeout, peer, dispersalproto.KindGetRecords, dispersalproto.EncodeHashList(hashes), dispersalproto.MaxRecordListSize)
-	if err != nil {
-		return false
-	}
-	records, err := dispersalproto.DecodeRecordList(reply)
-	if err != nil {
-		s.Runtime.CountDrop("invalid_reply")
-		return false
-	}
-	for _, record := range records {
-		if admission.IgnoreRefusal(s.StoreRecord(record)) != nil {
-			return false
-		}
-	}
-	return len(records) > 0
 }

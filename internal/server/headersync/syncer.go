@@ -5,7 +5,10 @@ package headersync
 
 import (
 	"context"
+	"runtime"
 	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/baltra/dasnet/internal/base/taskgroup"
 	"github.com/baltra/dasnet/internal/base/timing"
@@ -27,8 +30,8 @@ type Config struct {
 	Ledger    *ledger.Ledger
 	Admission *admission.Controller
 
-	// StoreRecord verifies and stores a record that a peer has supplied.
-	StoreRecord func(ledger.Record) error
+	// StoreCandidate verifies and stores a record that a peer has supplied.
+	StoreCandidate func(admission.Candidate) error
 	// OnSummary reports each entry of an inventory of peer, after its record was fetched. head is the higher of the two heads.
 	OnSummary func(peer roster.NodeID, summary ledger.Summary, head uint64)
 	// CopyTerm fetches the term of peer and its promises about the end of the epoch. isCurrent is from its tip.
@@ -44,7 +47,9 @@ type Syncer struct {
 	ready       chan struct{}
 	catchUp     atomic.Pointer[catchUp] // the latest one
 	linkUp      chan struct{}
-	mergeSlot   chan struct{} // held while records are fetched, to avoid duplicates
+	tipLock     mergeLock
+	// verificationSlots leaves half of the cores to new blocks while history is verified.
+	verificationSlots *semaphore.Weighted
 
 	reports          tipReports
 	storageRetention storageRetention
@@ -55,9 +60,10 @@ type Syncer struct {
 func New(config Config) *Syncer {
 	s := &Syncer{
 		Config: config, initialHead: config.Ledger.Head(),
-		ready: make(chan struct{}), linkUp: make(chan struct{}, 1), mergeSlot: make(chan struct{}, 1),
-		reports:          tipReports{prunedSets: map[roster.NodeID]prunedSet{}, otherRoleHeads: map[roster.NodeID]uint64{}},
-		storageRetention: storageRetention{reports: map[roster.NodeID]pruningReport{}},
+		ready: make(chan struct{}), linkUp: make(chan struct{}, 1), tipLock: newMergeLock(syncHedgeDelay),
+		verificationSlots: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
+		reports:           tipReports{prunedSets: map[roster.NodeID]prunedSet{}, otherRoleHeads: map[roster.NodeID]uint64{}},
+		storageRetention:  storageRetention{reports: map[roster.NodeID]pruningReport{}},
 	}
 	mesh := s.Runtime.Mesh
 	mesh.HandleRequest(dispersalproto.KindGetInventory, transport.RequestOptions{MaxSize: dispersalproto.HeightRangeSize}, s.serveInventory)
@@ -77,11 +83,11 @@ func (s *Syncer) Start() {
 	s.Tasks.Go(func() {
 		for ctx := s.Tasks.Context(); timing.WaitForTick(ctx, TipInterval); s.refreshStorageRetention() {
 			for _, peer := range s.Peers.SampleEachRole(1) {
-				s.Tasks.Go(func() { s.syncWithPeer(ctx, peer, dispersalproto.HeightRange{}, true) })
+				s.Tasks.Go(func() { s.syncTip(ctx, peer, true) })
 			}
 		}
 	})
 }
 
-// Ready is closed once the ledger has caught up with the peers.
+// Ready is closed once the ledger has the recent heights of the peers.
 func (s *Syncer) Ready() <-chan struct{} { return s.ready }

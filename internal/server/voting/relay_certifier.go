@@ -54,7 +54,9 @@ func (c *RelayCertifier) HandleBlock(record ledger.Record) {
 
 // HandleCertificate completes the joint certificate of record if its relay votes are present. It does not block.
 func (c *RelayCertifier) HandleCertificate(record ledger.Record) {
-	c.runtime.Mesh.FlushBatched()
+	if record.Header.Height+header.HeightWindow > c.replica.Ledger().Head() { // No vote waits for the history of a catch-up.
+		c.runtime.Mesh.FlushBatched()
+	}
 	c.votes.scheduleTally(record.Header.Hash())
 }
 

@@ -46,6 +46,20 @@ func (s *Store) ListKeys() iter.Seq[Key] {
 	}
 }
 
+// EstimateFileCount assumes one file per height in each bucket. It reads one directory.
+func (s *Store) EstimateFileCount() int {
+	buckets, _ := s.listBuckets()
+	return len(buckets) * heightsPerBucket
+}
+
+// CheckDirectory returns an error if the path of the store exists, but is not a directory. A write creates an absent one.
+func (s *Store) CheckDirectory() error {
+	if info, err := os.Stat(s.directory); err == nil && !info.IsDir() {
+		return fmt.Errorf("shard directory %s is not a directory", s.directory)
+	}
+	return nil
+}
+
 // listBuckets returns the buckets in ascending order.
 func (s *Store) listBuckets() (buckets []uint64, err error) {
 	entries, err := os.ReadDir(s.directory)

@@ -140,10 +140,11 @@ func (f *Frontend) CountConnections() int { return len(f.clients.listOutboxes())
 // getKnownHeights returns the heights whose records are complete. A relay that is
 // catching up may lack any record, and one that fills a gap lacks the oldest ones.
 func (f *Frontend) getKnownHeights() onion.HeightRange {
-	if !f.isReady.Load() {
+	unsyncedHeight := f.replica.GetUnsyncedHeight()
+	if !f.isReady.Load() || unsyncedHeight >= f.getHead() {
 		return onion.HeightRange{}
 	}
-	return onion.HeightRange{First: f.oldestHeight.Load(), Last: f.getHead()}
+	return onion.HeightRange{First: max(f.oldestHeight.Load(), unsyncedHeight+1), Last: f.getHead()}
 }
 
 func (f *Frontend) answerPoll(c *client, clientHead uint64) {
