@@ -113,7 +113,10 @@ func newLink(ctx context.Context, session *session, endpoint *endpoint, pool *re
 		l.maxBatchSize, l.records.recordsPerRead = relayBatchSize, relayRecordsPerRead
 	}
 	if session.isAnonymous() {
-		l.records.recordsPerRead, l.served.quotaToken = 1, make(chan struct{}, 1)
+		l.records.recordsPerRead = 1
+	}
+	if session.isAnonymous() || session.peer.Role == roster.RoleStorage {
+		l.served.quotaToken = make(chan struct{}, 1)
 	}
 	l.writer = serialTask{pool: &endpoint.writers, run: l.writeFrames}
 	l.bulk.handler = serialTask{pool: &endpoint.bulkHandlers, run: l.handleBulkMessages}

@@ -44,6 +44,7 @@ func NewPort(latest *roster.Network, logger *slog.Logger, countDrop func(reason 
 		memberPool: newRequestPool(memberRequestLimits),
 		anonymous:  newAnonymousLinks(readerLimits), clients: newAnonymousLinks(portClientLimits),
 	}
+	p.memberPool.quota = newReaderQuota(p.counters.traffic.Sent.GetByteCount)
 	p.anonymous.pool.quota = newReaderQuota(p.counters.traffic.Sent.GetByteCount)
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
 	p.endpoint.initialize(p.ctx, 1, roster.RoleAnonymous, &p.counters, countDrop)

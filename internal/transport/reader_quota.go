@@ -17,6 +17,7 @@ const (
 
 // readerQuota bounds the share of a server that its anonymous readers take. The priorities of frames cannot, because each
 // link has its own queues. Readers get what the other traffic leaves of budget.MaxReaderRate, and at least budget.MinReaderRate.
+// The repairs of storage nodes have a second one, so that no number of readers can starve them.
 type readerQuota struct {
 	// countSentBytes returns the bytes that all links have sent, those of readers included.
 	countSentBytes func() uint64

@@ -53,7 +53,7 @@ func newRequestPool(limits requestLimits) *requestPool {
 // servedRequests is one link's share of a requestPool.
 type servedRequests struct {
 	pool *requestPool
-	// quotaToken is held by the link's one request that waits or runs in pool.quota.
+	// quotaToken is held by the link's one request that waits or runs in pool.quota. It is nil if the peer is exempt.
 	quotaToken chan struct{}
 
 	mutex         sync.Mutex
@@ -180,7 +180,7 @@ func (l *link) startRequest(request frameHeader, payload []byte) error {
 		if wait != nil {
 			wait(waitCtx, payload)
 		}
-		if quota := l.served.pool.quota; quota != nil && route.IsBulk {
+		if quota := l.served.pool.quota; quota != nil && route.IsBulk && l.served.quotaToken != nil {
 			quota.runHandler(ctx, l.served.quotaToken, func() int { return l.answerRequest(ctx, request, payload) })
 			return
 		}

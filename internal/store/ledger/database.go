@@ -140,6 +140,9 @@ func (d *database) readValue(name, key []byte, decode func(value []byte) error) 
 	return found && err == nil, err
 }
 
+// releaseMappedPages is too costly for each commit: in a catch-up, the page faults that follow would take a third of the CPU time.
+func (d *database) releaseMappedPages() { _ = d.runTransaction((*handle).runRead, releasePages) }
+
 func (d *database) close() error {
 	d.cancelCompaction()
 	d.mutex.Lock()

@@ -240,7 +240,6 @@ func (d *database) commit(modified map[header.Hash]entry, current bounds, cutoff
 		return errors.Join(tx.setValue(metadataBucket, boundsKey, encodeBounds(current)),
 			tx.setValue(metadataBucket, floorRetentionKey, encodeEnvelope(binary.BigEndian.AppendUint64(nil, uint64(current.floorRetention)))))
 	})
-	_ = d.runTransaction((*handle).runRead, releasePages)
 	if err != nil {
 		return nil, err
 	}

@@ -44,6 +44,7 @@ func (l *Ledger) runWriter() {
 			cutoff := l.getCutoff()
 			l.commitUpdates(cutoff)
 			l.limitMemory()
+			l.database.releaseMappedPages()
 			l.database.advanceCompaction(cutoff, l.getBounds())
 		}
 	}

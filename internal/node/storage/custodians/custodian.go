@@ -14,8 +14,9 @@ import (
 const (
 	// maxRequestCount leaves most of a link's quota of pending requests to witnesses and anti-entropy.
 	maxRequestCount = 24
-	// A request fails once its custodian has sent no part of any reply for idleTimeout.
-	idleTimeout = 3 * time.Second
+	// A request fails once its custodian has sent no part of any reply for idleTimeout. That exceeds
+	// the wait for its share of the custodian's link while a third of the storage nodes repair.
+	idleTimeout = 5 * time.Second
 	// A measured duration counts for estimateLifetimeFactor times itself, and at least for minEstimateLifetime.
 	// A slow or failing custodian is thus tried again, but holds a request for only a twentieth of the time.
 	estimateLifetimeFactor = 20
