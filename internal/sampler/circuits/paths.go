@@ -9,6 +9,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/sampler/step"
+	"github.com/baltra/dasnet/internal/square"
 )
 
 // minIdealExitCount relays that are neither contacts nor suspects carry all circuits. A single one would link all of a node's cells.
@@ -16,6 +17,9 @@ const minIdealExitCount = 2
 
 // maxDrawCount ends the draws of a hop if all suitable relays have a low weight.
 const maxDrawCount = 16
+
+// maxExtendedLength is about the length of the blocks whose parity rows an exit keeps in memory.
+const maxExtendedLength = 2 * square.MaxBlockLength
 
 // pathState holds what a node knows about relays as middles and exits.
 type pathState struct {
@@ -133,16 +137,26 @@ func (t *Table) chooseExit(c *circuit) int {
 	}
 	// The ranks are a permutation of the relay indices.
 	canAvoidContacts := t.hasSuspects() && step.CountElements(t.connections.RelayRanks, isIdeal) >= minIdealExitCount
-	isOld := t.blocks.IsOldHeight(c.Heights.First)
+	needsCache := t.needsCachingExit(c)
 	return t.drawWeightedRelay(traits, func(relayIndex int) int {
 		relay := traits[relayIndex]
 		if canAvoidContacts && !isIdeal(relayIndex) {
 			relay.failureCount += lightproto.MaxCircuitCount // This exceeds any useCount.
 		}
-		lacksCache := isOld && !custody.IsCachedByRelay(len(traits), relayIndex, c.Class)
+		lacksCache := needsCache && !custody.IsCachedByRelay(len(traits), relayIndex, c.Class)
 		return relay.rankUsability(relayIndex == c.Entry, t.failover.IsDown(relayIndex)) +
 			step.EncodePenalties(relay.isContact, relay.wasContact, lacksCache, relay.useCount > 0, relay.isUntested, relay.lacksSpareKey)
 	})
+}
+
+// needsCachingExit reports whether c covers blocks that are too old or too large for any exit to serve from memory.
+// An exit that caches the class reads its rows from disk, and any other must extend or fetch each block.
+func (t *Table) needsCachingExit(c *circuit) bool {
+	totalLength := 0
+	for _, b := range t.blocks.ListPending(c.Heights) {
+		totalLength += b.Geometry().BlockLength
+	}
+	return totalLength > maxExtendedLength || t.blocks.IsOldHeight(c.Heights.First)
 }
 
 func (t *Table) chooseMiddle(c *circuit) int {

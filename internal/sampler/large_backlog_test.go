@@ -1,0 +1,35 @@
+package sampler
+
+import (
+	"testing"
+
+	"github.com/baltra/dasnet/internal/protocol/custody"
+	"github.com/baltra/dasnet/internal/protocol/header/headertest"
+	"github.com/baltra/dasnet/internal/protocol/onion"
+	"github.com/baltra/dasnet/internal/square"
+)
+
+func TestRecentLargeBlocksAreRequestedFromExitsThatCacheTheClass(t *testing.T) {
+	const relayCount = 128
+	s := newSimulation(t, relayCount)
+	s.publishBlocks(2)
+	cells, err := square.Extend(make([]byte, square.MaxBlockLength))
+	s.requireNoError(err)
+	var missed []*testBlock
+	for range 4 {
+		b := s.signSquare(s.getNextHeight(), cells)
+		b.Certificate = headertest.CertifyJoint(t, s.Network, s.keys, b.hash)
+		missed, s.published = append(missed, b), append(s.published, b)
+	}
+	s.restartNode()
+	s.advanceClock(blockInterval)
+	for _, b := range missed {
+		s.requireStatus(b, StatusAvailable)
+	}
+	for class := range onion.Class(onion.ClassCount) {
+		circuits := s.listOpened(class, missed[0].Header.Height)
+		if exitIndex := circuits[len(circuits)-1].Exit; !custody.IsCachedByRelay(relayCount, exitIndex, class) {
+			t.Errorf("exit %d does not cache class %d", exitIndex, class)
+		}
+	}
+}
