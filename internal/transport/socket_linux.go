@@ -43,7 +43,7 @@ func newCounterReader(conn net.Conn) func() pacing.Counters {
 			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 				counters = pacing.Counters{
 					AckedBytes: info.Bytes_acked, SentPackets: info.Data_segs_out, LostPackets: info.Total_retrans - info.Dsack_dups,
-					SinceLastAck: time.Duration(info.Last_ack_recv) * time.Millisecond,
+					SinceLastAck: time.Duration(info.Last_ack_recv) * time.Millisecond, MinRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
 				}
 			}
 		})

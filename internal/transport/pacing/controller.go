@@ -3,6 +3,9 @@ package pacing
 import "time"
 
 const (
+	// wideAreaRate is the first rate if most peers are far away, where a loss costs most: the payload of 1 Gbit/s.
+	wideAreaRate = 118e6
+
 	// A round has congestion if more than maxLossFraction of its packets were lost.
 	maxLossFraction = 0.01
 	// minRoundSize is the least number of acknowledged bytes from which a round's losses count.
@@ -11,6 +14,8 @@ const (
 	minWaitDuration = 100 * time.Millisecond
 
 	decreaseFactor, increaseFactor = 0.85, 1.1
+	// Before the first congestion the increase grows after slowIncreaseCount rounds, which finds 10 Gbit/s in nine.
+	slowIncreaseCount = 3
 	// probeStep is added to the factor of the increase with each round since the last congestion.
 	probeStep = 0.0003
 	// minRateFraction of the highest delivery rate is the least rate, so peers that feign losses achieve little.
@@ -32,36 +37,47 @@ type round struct {
 
 // controller derives the rate from the rounds. It reads no clock. See journal/pacing.md.
 type controller struct {
-	// rate is in bytes per second. It is 0, which means unlimited, until the first widespread congestion.
+	// rate is in bytes per second. 0 means unlimited.
 	rate     float64
 	peakRate float64
 	// congestedRate is the rate at which the latest congestion began, or 0. clearCount rounds have tested the rate since it ended.
 	congestedRate float64
 	clearCount    int
+	// hadCongestion is set by the first widespread one. Until then, losses on a few links change nothing.
+	hadCongestion bool
 }
 
 func (c *controller) addRound(r round) {
 	c.peakRate = max(c.peakRate, r.deliveryRate)
 	isCongested := r.ackedBytes >= minRoundSize && float64(r.lostPackets) > maxLossFraction*float64(r.sentPackets)
 	switch {
-	case c.rate == 0:
-		if isCongested && r.isLossWidespread {
-			c.rate = c.peakRate
-		}
-	case isCongested:
-		if c.clearCount > 0 || c.congestedRate == 0 {
-			c.congestedRate = c.rate
-		}
-		if r.isLossWidespread {
-			c.peakRate *= peakDecayFactor
-		}
-		c.rate, c.clearCount = max(c.rate*decreaseFactor, min(c.rate, minRateFraction*c.peakRate)), 0
+	case isCongested && r.isLossWidespread && !c.hadCongestion && (c.rate == 0 || c.rate > 2*c.peakRate):
+		c.rate, c.clearCount, c.hadCongestion = c.peakRate, 0, true
+	case isCongested && (r.isLossWidespread || c.hadCongestion):
+		c.decreaseRate(r.isLossWidespread)
 	case r.waitDuration >= minWaitDuration:
 		c.clearCount++
-		recovered := c.rate * increaseFactor
-		if c.congestedRate > 0 {
-			recovered = min(recovered, c.congestedRate*decreaseFactor)
-		}
-		c.rate = max(recovered, c.rate*min(increaseFactor, 1+probeStep*float64(c.clearCount)))
+		c.rate *= c.getIncreaseFactor()
 	}
+}
+
+func (c *controller) decreaseRate(isLossWidespread bool) {
+	if c.clearCount > 0 || c.congestedRate == 0 {
+		c.congestedRate = c.rate
+	}
+	if isLossWidespread {
+		c.peakRate *= peakDecayFactor
+	}
+	c.rate, c.clearCount, c.hadCongestion = max(c.rate*decreaseFactor, min(c.rate, minRateFraction*c.peakRate)), 0, true
+}
+
+// getIncreaseFactor is small near congestedRate.
+func (c *controller) getIncreaseFactor() float64 {
+	switch {
+	case !c.hadCongestion:
+		return 1 + (increaseFactor-1)*float64(max(1, c.clearCount+1-slowIncreaseCount))
+	case c.congestedRate == 0:
+		return increaseFactor
+	}
+	return min(increaseFactor, max(c.congestedRate*decreaseFactor/c.rate, 1+probeStep*float64(c.clearCount)))
 }

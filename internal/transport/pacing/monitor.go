@@ -17,6 +17,8 @@ const (
 	feedbackDelay = 500 * time.Millisecond
 	// Polling begins when minBurstSize bytes are written without a pause of feedbackDelay.
 	minBurstSize = 1 << 20
+	// A peer is far away from minFarRoundTrip on.
+	minFarRoundTrip = 20 * time.Millisecond
 )
 
 // Counters are the totals of one connection.
@@ -26,6 +28,7 @@ type Counters struct {
 	SentPackets, LostPackets uint32
 	// SinceLastAck is the time since the peer's last packet.
 	SinceLastAck time.Duration
+	MinRoundTrip time.Duration
 }
 
 // Socket is a link to a roster member.
@@ -66,6 +69,16 @@ type monitor struct {
 }
 
 func (m *monitor) listSockets() []*monitoredSocket { return slices.Collect(maps.Keys(m.sockets)) }
+
+func (m *monitor) areMostPeersFar() bool {
+	farCount := 0
+	for s := range m.sockets {
+		if s.ReadCounters().MinRoundTrip >= minFarRoundTrip {
+			farCount++
+		}
+	}
+	return 2*farCount > len(m.sockets)
+}
 
 // addWrite reports whether the caller must begin to poll.
 func (m *monitor) addWrite(size int, now, writeTime time.Time) bool {

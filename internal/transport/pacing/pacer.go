@@ -1,6 +1,6 @@
 // Package pacing spreads the bulk writes of a process over time. TCP controls each connection by itself, and
 // hundreds that begin a burst together overflow the queue of their common bottleneck before any of them can react.
-// A Pacer limits nothing until the kernel reports such losses, and then seeks the highest rate without them.
+// A Pacer seeks the highest rate without such losses. Among near peers it limits nothing until the kernel reports some.
 package pacing
 
 import (
@@ -41,6 +41,9 @@ func (p *Pacer) Reserve(size int) time.Duration {
 		}
 	}
 	if p.monitor.addWrite(size, now, now.Add(delay)) {
+		if p.controller.rate == 0 && p.monitor.areMostPeersFar() {
+			p.controller.rate = wideAreaRate
+		}
 		go p.pollSockets()
 	}
 	return delay

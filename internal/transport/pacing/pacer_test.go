@@ -12,7 +12,7 @@ import (
 
 const (
 	gigabit    = 125e6 // bytes per second
-	packetSize = 32 << 10
+	packetSize = 64 << 10
 	linkCount  = 60
 )
 
@@ -43,9 +43,13 @@ func newBottleneck(rate float64) *bottleneck {
 	return b
 }
 
+func getRoundTrip(linkIndex int) time.Duration {
+	return []time.Duration{4, 90, 240}[linkIndex%3] * time.Millisecond
+}
+
 // sendPacket returns once the packet is acknowledged.
 func (b *bottleneck) sendPacket(index int) {
-	roundTrip := []time.Duration{4, 90, 240}[index%3] * time.Millisecond
+	roundTrip := getRoundTrip(index)
 	b.linkMutex.Lock()
 	defer b.linkMutex.Unlock()
 	counters := &b.counters[index]
@@ -117,6 +121,31 @@ func TestRateSettlesNearThatOfTheBottleneck(t *testing.T) {
 			t.Errorf("%.3f of the packets were lost after the bottleneck has shrunk", lossFraction)
 		}
 	})
+}
+
+func TestFirstBurstsToFarPeersLoseLittleAndFindAFasterOrSlowerLink(t *testing.T) {
+	for name, test := range map[string]struct {
+		rate                     float64
+		warmUpCount              int
+		maxLossFraction, minRate float64
+	}{
+		"1 Gbit/s":   {rate: gigabit, maxLossFraction: 0.02, minRate: 0.9 * gigabit},
+		"10 Gbit/s":  {rate: 10 * gigabit, minRate: 4 * gigabit},
+		"400 Mbit/s": {rate: 0.4 * gigabit, warmUpCount: 3, maxLossFraction: 0.02, minRate: 0.3 * gigabit},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b := newBottleneck(test.rate)
+				for index := range b.counters {
+					b.counters[index].MinRoundTrip = getRoundTrip(index)
+				}
+				b.sendBursts(test.warmUpCount)
+				if _, lossFraction := b.sendBursts(8); lossFraction > test.maxLossFraction || b.GetRate() < test.minRate {
+					t.Errorf("%.3f of the packets were lost, and the rate is %.0f; expected %+v", lossFraction, b.GetRate(), test)
+				}
+			})
+		})
+	}
 }
 
 func TestNothingWaitsUnlessOverAThirdOfTheLinksLosePackets(t *testing.T) {
