@@ -113,6 +113,28 @@ func TestNodesMissNoBlockAcrossTransitions(t *testing.T) {
 	})
 }
 
+func TestFirstCircuitsOfAnEpochReachTheirExitsInBatches(t *testing.T) {
+	runEpochTest(t, 6, time.Hour, func(t *testing.T, n *epochNetwork) {
+		const nodeCount = 30
+		for range nodeCount {
+			n.startNode(light.Config{})
+		}
+		time.Sleep(10 * time.Second)
+		n.certifyBlocks(1, 1)
+		n.changeEpoch(n.replaceRelays(0), 97)
+		next, circuitCount, arrivalCount := n.clusters[2], 0, 0
+		for height := uint64(2); height < 90; height++ {
+			n.certifyBlocks(height, height)
+			if count := next.SumMetric("dasnet_relay_exit_circuits", next.Relays...); count > circuitCount {
+				circuitCount, arrivalCount = count, arrivalCount+1
+			}
+		}
+		if arrivalCount > 7 || circuitCount < 8*nodeCount {
+			t.Errorf("%d circuits reached their exits at %d heights, expected at least %d at no more than 7", circuitCount, arrivalCount, 8*nodeCount)
+		}
+	})
+}
+
 func TestNodesJoinTheNextEpochThroughoutItsNotice(t *testing.T) {
 	runEpochTest(t, 6, time.Hour, func(t *testing.T, n *epochNetwork) {
 		const nodeCount, connectionCount = 30, 3

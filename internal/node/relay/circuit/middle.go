@@ -22,6 +22,10 @@ import (
 // Uncertified headers do not move this limit, because the producer could split the batches with them.
 const mixHeightCount = 6
 
+// joinBatchLength block intervals separate two batches of an announced epoch's first circuits. That is half of what
+// remains of the default notice once every node has joined, so the first block waits for none.
+const joinBatchLength = 12
+
 // Closes precede their batch once they are at least minCloseCount, and one in closeRatio of the circuits at their exit.
 const minCloseCount, closeRatio = 4, 4
 
@@ -51,6 +55,8 @@ type middle struct {
 	pushedHeights []uint64
 	// closedGroup identifies the last batch of closes.
 	closedGroup uint64
+	// joinBatchIndex identifies the last batch of first circuits.
+	joinBatchIndex int64
 }
 
 type entryLink struct {
@@ -91,7 +97,7 @@ func newMiddle(config *Config, keys *onion.KeyCache) *middle {
 // handleRecord releases the requests that a new header makes urgent, and expects the replies of a certified one.
 func (m *middle) handleRecord(record ledger.Record) {
 	m.filter.releaseFrames(record)
-	height := min(record.Header.Height, m.GetHead()+mixHeightCount)
+	height := min(record.Header.Height, m.GetTip()+mixHeightCount)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if height > m.headerHeight {
@@ -129,7 +135,9 @@ func (m *middle) QueueFrames(s *rounds.Step) {
 	maxFirstHeight := max(m.headerHeight, head)
 	if s.IsTick {
 		m.exits.handleTick(m.removeCircuit)
-		maxFirstHeight = m.GetTip() + mixHeightCount
+		if m.isBatchDue() {
+			maxFirstHeight = m.GetTip() + mixHeightCount
+		}
 	}
 	m.exits.queueRequests(maxFirstHeight)
 	m.queueCloses(s, head)
@@ -141,6 +149,18 @@ func (m *middle) QueueFrames(s *rounds.Step) {
 		link.statuses, link.statusUrgency = nil, rounds.WithNextWrite
 	}
 	m.queuePools(s, head)
+}
+
+// isBatchDue reports whether this tick forwards the requests within mixHeightCount. Before the first header of a linked epoch,
+// few ticks do: nodes join it one by one, so a request's time would show a colluding entry and exit that they share the circuit.
+func (m *middle) isBatchDue() bool {
+	network := m.Runtime.Network
+	if network.FirstHeight == 0 || m.headerHeight > 0 || m.GetHead() > 0 {
+		return true
+	}
+	previous := m.joinBatchIndex
+	m.joinBatchIndex = time.Now().UnixNano() / int64(joinBatchLength*network.MinBlockInterval)
+	return m.joinBatchIndex != previous
 }
 
 // queueCloses sends an exit its closes once per group of heights, or as soon as they hide among each other, because their replies
