@@ -81,7 +81,7 @@ func (p *publication) renewOnRelays(ctx context.Context, record ledger.Record) {
 	defer cancel()
 	for timing.Sleep(ctx, p.runtime.Network.Retention/4) {
 		for _, relay := range p.relays.honest {
-			_, _ = p.runtime.Mesh.Request(ctx, relay, witness.Kind, witness.Request{Header: record.Header}.Encode(), witness.ReplySize)
+			_, _ = p.runtime.Mesh.Request(ctx, relay, witness.Kind, witness.Request{Headers: []header.Header{record.Header}}.Encode(), witness.MaxReplySize)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/baltra/dasnet/internal/devnet/scenario"
 	"github.com/baltra/dasnet/internal/node/relay"
 	"github.com/baltra/dasnet/internal/node/relay/relaytest"
+	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/server/witness"
@@ -46,8 +47,8 @@ func runRelayRenewal(t *testing.T, renewal relayRenewal) {
 		time.Sleep(retention * 8 / 10)
 		for _, honest := range c.Relays[colluderCount:] {
 			for _, block := range blocks[:renewal.renewedCount] {
-				payload := witness.Request{Header: block.Header}.Encode()
-				_, err := c.GetRuntime(c.Producer).Mesh.Request(t.Context(), honest, witness.Kind, payload, witness.ReplySize)
+				payload := witness.Request{Headers: []header.Header{block.Header}}.Encode()
+				_, err := c.GetRuntime(c.Producer).Mesh.Request(t.Context(), honest, witness.Kind, payload, witness.MaxReplySize)
 				c.RequireNoError(err)
 			}
 			c.StopNodes(honest)

@@ -9,20 +9,20 @@ import (
 	"github.com/baltra/dasnet/internal/transport/transporttest"
 )
 
-func TestReceiptTakesThreeRoundTripsOrFourWithAThirdOfEachRoleDown(t *testing.T) {
+func TestReceiptTakesThreeRoundTripsEvenWithAThirdOfEachRoleDown(t *testing.T) {
 	const roundTrip = 100 * time.Millisecond
 	runProducerTest(t, func(t *testing.T, f *fixture) {
 		f.Hub.SetConditions(transporttest.Conditions{Delay: roundTrip / 2})
 		defer f.Hub.SetConditions(transporttest.Conditions{})
 		f.mesh.SetDelay(roundTrip / 2)
 		height := uint64(0)
-		for _, roundTripCount := range []time.Duration{3, 4} {
+		for range 2 {
 			for range 4 {
 				start := time.Now()
 				height++
 				f.submitWithKey(fmt.Sprint("block ", height), fmt.Sprint(height), http.StatusOK, height)
-				if elapsed := time.Since(start); elapsed > roundTripCount*roundTrip+roundTrip/4 {
-					t.Errorf("the receipt of height %d took %s, expected %d round trips of %s", height, elapsed, roundTripCount, roundTrip)
+				if elapsed := time.Since(start); elapsed > 3*roundTrip+roundTrip/4 && height != 5 || elapsed > 4*roundTrip+roundTrip/4 {
+					t.Errorf("the receipt of height %d took %s, expected 3 round trips of %s, or 4 for the first mixed quorum", height, elapsed, roundTrip)
 				}
 				time.Sleep(time.Second)
 			}

@@ -60,7 +60,9 @@ func TestServersThatNeverConfirmDoNotPreventAReceipt(t *testing.T) {
 	runProducerTest(t, func(_ *testing.T, f *fixture) {
 		var incarnation atomic.Uint64
 		for kind, encodeReply := range map[transport.Kind]func(uint64) []byte{
-			witness.Kind:   func(value uint64) []byte { return witness.Reply{Incarnation: value, IsDurable: true}.Encode() },
+			witness.Kind: func(value uint64) []byte {
+				return witness.Reply{Version: witness.Version{Incarnation: value}, Results: []witness.Result{witness.ResultDurable}}.Encode()
+			},
 			term.KindStore: func(value uint64) []byte { return binary.BigEndian.AppendUint64(nil, value) },
 		} {
 			options := transport.RequestOptions{MaxSize: 1 << 16}

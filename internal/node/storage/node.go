@@ -51,17 +51,16 @@ type node struct {
 	custodyShards []int
 	metrics       metrics
 
-	shards         *shardstore.Store
-	replica        *dispersal.Replica
-	certifier      *voting.Certifier
-	publisher      *publisher
-	earlyWitnesses *earlyWitnesses
-	rejector       *voting.RejectionVoter
-	recoverer      *recovery.Recoverer
-	health         *health
-	voter          *voter
-	repairs        *repairQueue
-	scanner        *scanner
+	shards    *shardstore.Store
+	replica   *dispersal.Replica
+	certifier *voting.Certifier
+	publisher *publisher
+	rejector  *voting.RejectionVoter
+	recoverer *recovery.Recoverer
+	health    *health
+	voter     *voter
+	repairs   *repairQueue
+	scanner   *scanner
 }
 
 // RunHost runs a storage node in each epoch that lists it, until ctx is cancelled. The caller closes host.
@@ -89,7 +88,7 @@ func NewTasks(runtime *service.Runtime, options Options) ([]func(context.Context
 		return nil, err
 	}
 	return []func(context.Context) error{
-		n.replica.Run, n.shards.Run, n.certifier.Run, n.publisher.run, n.earlyWitnesses.run, n.recoverer.Run, n.health.run, n.voter.run,
+		n.replica.Run, n.shards.Run, n.certifier.Run, n.publisher.run, n.recoverer.Run, n.health.run, n.voter.run,
 		n.voter.newRestoreTask(),
 		n.scanner.run,
 		newRepairer(n, cmp.Or(options.RepairRate, DefaultRepairRate)).run,
@@ -103,7 +102,7 @@ func newNode(runtime *service.Runtime) (*node, error) {
 		custodyShards: custody.GetStorageShards(len(runtime.Network.Storage), runtime.Self.Index),
 		repairs:       newRepairQueue(),
 	}
-	n.earlyWitnesses, n.scanner = newEarlyWitnesses(n), newScanner(n)
+	n.scanner = newScanner(n)
 	record, err := openSigningRecord(filepath.Join(runtime.DataDirectory, SigningRecordFileName), runtime.Logger)
 	if err != nil {
 		return nil, err
@@ -115,7 +114,6 @@ func newNode(runtime *service.Runtime) (*node, error) {
 		return nil, err
 	}
 	n.replica, err = dispersal.NewReplica(runtime, n.shards, dispersal.Events{
-		OnHeader:           n.earlyWitnesses.handleHeader,
 		OnBlock:            n.handleBlock,
 		OnCertificate:      n.handleCertificate,
 		OnFraud:            n.handleFraud,

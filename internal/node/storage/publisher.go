@@ -38,8 +38,9 @@ var errLogWrite = errors.New("cannot write the certificate log")
 // behind any verdict, and no later producer uses its height.
 type publisher struct {
 	*node
-	log       *certificateLog
-	startTime time.Time
+	log           *certificateLog
+	startTime     time.Time
+	announcements *witness.Announcements
 	// queue carries verified certificates to run.
 	queue chan *publication
 	// running maps the header.Hash of each publication in progress to its channel witnessed.
@@ -71,6 +72,7 @@ func newPublisher(n *node, logPath string) (*publisher, error) {
 		node: n, log: log, logWrites: budget.NewAccount(logEntryCount), startTime: time.Now(),
 		queue: make(chan *publication, len(records)+voting.MaxHeaderCount),
 	}
+	p.announcements = witness.NewAnnouncements(n.runtime.Mesh, func(header.Hash) {})
 	for _, record := range records {
 		if p.needsPublication(record) && p.verifyRecord(record) == nil {
 			p.queue <- newPublication(record, true)
@@ -137,11 +139,12 @@ func (p *publisher) prepareCertificate(ctx context.Context, pending *publication
 
 // waitForWitnesses finds the witnesses that the certificate's signers lack.
 // Usually further votes arrive first, and their certificate replaces it, so that the producer needs no request.
+// While they are too few, the producer usually has announced a mixed quorum by now.
 func (p *publisher) waitForWitnesses(ctx context.Context, pending *publication) (isWitnessed bool) {
 	pending.takeWitnessedCertificate()
 	record, witnesses := pending.record, p.replica.Witnesses()
-	earlyResult := p.earlyWitnesses.getResult(record.Header.Hash())
-	if !p.needsWitnesses(pending) || timing.IsClosed(earlyResult) {
+	announced := p.announcements.GetSignal(record.Header.Hash())
+	if !p.needsWitnesses(pending) || timing.IsClosed(announced) {
 		return true
 	}
 	if witnesses.CheckLinks() != nil || !p.replica.IsAdmittedByTerm(record.Header) {
@@ -160,7 +163,7 @@ func (p *publisher) waitForWitnesses(ctx context.Context, pending *publication) 
 	select {
 	case pending.record.Certificate = <-pending.witnessed:
 		return true
-	case <-earlyResult:
+	case <-announced:
 		return true
 	case err := <-confirmed:
 		return err == nil

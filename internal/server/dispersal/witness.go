@@ -45,45 +45,61 @@ type flush struct {
 // Witnesses returns the client with which this server finds the witnesses of a certificate.
 func (r *Replica) Witnesses() *witness.Client { return r.witnesses }
 
-// serveWitnessRequest stores a header, and answers if this server's term admits it.
+// serveWitnessRequest stores headers, and answers for those that this server's term admits.
 func (r *Replica) serveWitnessRequest(ctx context.Context, from roster.NodeID, payload []byte) ([]byte, error) {
 	request, err := witness.DecodeRequest(payload)
 	if err != nil {
 		return nil, err
 	}
-	isProducer, isLate := from.Role == roster.RoleProducer, request.Certificate != nil
+	isProducer, isLate, timeout := from.Role == roster.RoleProducer, request.Certificate != nil, flushTimeout
 	if isLate && !isProducer {
 		return nil, fmt.Errorf("%s may not send this witness request", from)
 	}
 	generation, _ := r.ledger.GetGeneration()
+	reply := witness.Reply{Version: witness.Version{Incarnation: r.runID + generation}, Results: make([]witness.Result, len(request.Headers))}
+	flushes := map[int]*flush{}
+	for index, blockHeader := range request.Headers {
+		var isAdded bool
+		if isAdded, err = r.witnessRecord(ledger.Record{Header: blockHeader, Certificate: request.Certificate}, isProducer); err == nil {
+			flushes[index] = r.startFlush(blockHeader.Hash(), reply.Incarnation, isLate || isAdded)
+		}
+	}
+	if len(flushes) == 0 {
+		return nil, err
+	}
+	if reply.CatchUpCount = r.syncer.CountServedCatchUps(); isLate {
+		reply.HasShards, timeout = r.source.GetHeldShards(request.Headers[0]) != 0, lateFlushTimeout
+	}
+	for index, started := range flushes {
+		if reply.Results[index] = witness.ResultInMemory; started.waitForResult(ctx, timeout) {
+			reply.Results[index] = witness.ResultDurable
+		}
+	}
+	return reply.Encode(), nil
+}
+
+// witnessRecord returns nil if the ledger has the record in memory, and this server may count as its witness.
+func (r *Replica) witnessRecord(offered ledger.Record, isProducer bool) (isAdded bool, _ error) {
 	wasCurrent := r.syncer.IsCurrent()
-	record, added, err := r.storeCandidate(admission.Candidate{
-		Record: ledger.Record{Header: request.Header, Certificate: request.Certificate}, Origin: admission.OriginGossip, FromProducer: isProducer,
-	})
+	record, added, err := r.storeCandidate(admission.Candidate{Record: offered, Origin: admission.OriginGossip, FromProducer: isProducer})
 	if refusal, isRefused := errors.AsType[*admission.RefusalError](err); isRefused && refusal.Reason == "header_pruned" {
-		return nil, transport.WithCode(witness.CodePruned, err)
+		return false, transport.WithCode(witness.CodePruned, err)
 	} else if err == nil && isProducer {
 		err = r.renewRetention(record)
 	}
 	if err != nil {
-		return nil, err
+		return false, err
 	}
 	if added != 0 && !record.Verified {
 		r.downloads.Start(record)
 	}
 	switch {
 	case r.runtime.Self.Role == roster.RoleStorage && !wasCurrent:
-		return nil, errors.New("the storage node is not current")
+		return false, errors.New("the storage node is not current")
 	case !r.IsAdmittedByTerm(record.Header):
-		return nil, fmt.Errorf("the latest term does not admit the header of term %d at height %d", record.Header.Term, record.Header.Height)
+		return false, fmt.Errorf("the latest term does not admit the header of term %d at height %d", record.Header.Term, record.Header.Height)
 	}
-	reply := witness.Reply{Incarnation: r.runID + generation, HasShards: isLate && r.source.GetHeldShards(record.Header) != 0}
-	timeout := flushTimeout
-	if isLate {
-		timeout = lateFlushTimeout
-	}
-	reply.IsDurable = r.startFlush(record.Header.Hash(), reply.Incarnation, isLate || added != 0).waitForResult(ctx, timeout)
-	return reply.Encode(), nil
+	return added != 0, nil
 }
 
 // startFlush returns the header's earlier flush, unless that has failed or the record has changed.

@@ -7,10 +7,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/headersync"
 	"github.com/baltra/dasnet/internal/server/witness"
@@ -81,7 +84,7 @@ func TestMixedWitnessQuorumHoldsTheHeaderAtOneMoment(t *testing.T) {
 		defer restarting.Close()
 		restarting.HandleRequest(witness.Kind, transport.RequestOptions{MaxSize: witness.MaxRequestSize},
 			func(context.Context, roster.NodeID, []byte) ([]byte, error) {
-				return witness.Reply{Incarnation: rand.Uint64(), IsDurable: true}.Encode(), nil
+				return witness.Reply{Version: witness.Version{Incarnation: rand.Uint64()}, Results: []witness.Result{witness.ResultDurable}}.Encode(), nil
 			})
 		restarting.Start()
 		time.Sleep(4 * time.Second)
@@ -90,6 +93,88 @@ func TestMixedWitnessQuorumHoldsTheHeaderAtOneMoment(t *testing.T) {
 		}
 		c.startNode(c.nodes[7].runtime.Self, t.TempDir())
 		requireNoError(t, <-result)
+	})
+}
+
+// A relay that has stored the second header loses its disk, and catches up from servers that get the header only afterwards.
+func TestOneRoundSufficesOnlyWhileNoServerCatchesUp(t *testing.T) {
+	runCluster(t, 6, func(t *testing.T, c *cluster) {
+		for _, n := range c.nodes[4:8] {
+			n.stop()
+		}
+		time.Sleep(headersync.RequestTimeout)
+		mesh := &gatedMesh{Mesh: c.producer.Mesh, isOpen: make(chan struct{})}
+		client := witness.NewClient(c.network, mesh, nil)
+		close(mesh.isOpen)
+		for height, expectedCount := range []int32{2 * 8, 8, 8} {
+			mesh.replyCount.Store(0)
+			requireNoError(t, client.Confirm(t.Context(), c.signHeader(uint64(height+1), 0), nil))
+			if synctest.Wait(); mesh.replyCount.Load() != expectedCount {
+				t.Errorf("header %d took %d replies, expected %d", height+1, mesh.replyCount.Load(), expectedCount)
+			}
+		}
+		first, record := c.nodes[8].runtime.Self, ledger.Record{Header: c.signHeader(4, 0)}
+		mesh.exempt, mesh.isOpen = first, make(chan struct{})
+		result := make(chan error, 1)
+		go func() { result <- client.Confirm(t.Context(), record.Header, nil) }()
+		synctest.Wait()
+		c.nodes[8].stop()
+		restarted := c.startNode(first, t.TempDir())
+		<-restarted.Ready()
+		close(mesh.isOpen)
+		if requireNoError(t, <-result); !restarted.hasOnDisk(t, record) {
+			t.Error("the quorum counts a relay that has caught up without the header")
+		}
+	})
+}
+
+// gatedMesh holds the requests to every server but exempt until isOpen is closed.
+type gatedMesh struct {
+	transport.Mesh
+	exempt     roster.NodeID
+	isOpen     chan struct{}
+	replyCount atomic.Int32
+}
+
+func (m *gatedMesh) Request(ctx context.Context, to roster.NodeID, kind transport.Kind, payload []byte, maxReplySize int) ([]byte, error) {
+	if to != m.exempt && m.IsConnected(to) {
+		<-m.isOpen
+	}
+	reply, err := m.Mesh.Request(ctx, to, kind, payload, maxReplySize)
+	if err == nil {
+		m.replyCount.Add(1)
+	}
+	return reply, err
+}
+
+func TestHeadersThatArriveDuringARequestShareTheNextOne(t *testing.T) {
+	runCluster(t, 6, func(t *testing.T, c *cluster) {
+		mesh := &gatedMesh{Mesh: c.producer.Mesh, isOpen: make(chan struct{})}
+		client := witness.NewClient(c.network, mesh, nil)
+		time.AfterFunc(headersync.RequestTimeout, func() { close(mesh.isOpen) })
+		requireNoError(t, client.Confirm(t.Context(), c.signHeader(7, 0), nil)) // The client learns each server's version.
+		synctest.Wait()
+		mesh.isOpen = make(chan struct{})
+		mesh.replyCount.Store(0)
+		var confirmations sync.WaitGroup
+		for height := range uint64(5) {
+			confirmations.Go(func() { requireNoError(t, client.Confirm(t.Context(), c.signHeader(height+1, 0), nil)) })
+			synctest.Wait()
+		}
+		forged := c.signHeader(6, 0)
+		forged.Height += 10
+		confirmations.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+			defer cancel()
+			if client.Confirm(ctx, forged, nil) == nil {
+				t.Error("a header with an invalid signature was confirmed")
+			}
+		})
+		synctest.Wait()
+		close(mesh.isOpen)
+		if confirmations.Wait(); int(mesh.replyCount.Load()) > 2*len(c.nodes) {
+			t.Errorf("5 headers took %d replies, expected at most 2 from each of %d servers", mesh.replyCount.Load(), len(c.nodes))
+		}
 	})
 }
 
@@ -123,9 +208,9 @@ func TestLateReceiptWaitsForASlowDisk(t *testing.T) {
 
 func TestWitnessReplyChangesOnlyWithARestart(t *testing.T) {
 	runCluster(t, 6, func(t *testing.T, c *cluster) {
-		payload, server := witness.Request{Header: c.signHeader(1, 0)}.Encode(), c.nodes[0].runtime
+		payload, server := witness.Request{Headers: []header.Header{c.signHeader(1, 0)}}.Encode(), c.nodes[0].runtime
 		requestIncarnation := func() string {
-			reply, err := c.producer.Mesh.Request(t.Context(), server.Self, witness.Kind, payload, witness.ReplySize)
+			reply, err := c.producer.Mesh.Request(t.Context(), server.Self, witness.Kind, payload, witness.MaxReplySize)
 			requireNoError(t, err)
 			return string(reply)
 		}

@@ -17,6 +17,12 @@ const (
 	PageHeightCount = 256
 )
 
+// catchUpTip selects the tip for a server that is catching up.
+var catchUpTip = dispersalproto.HeightRange{First: math.MaxUint64}
+
+// CountServedCatchUps returns a number that rises before this server lists its tip for one that is catching up.
+func (s *Syncer) CountServedCatchUps() uint64 { return s.servedCatchUpCount.Load() }
+
 // getInventoryDelay returns how long a request to peer and its reply may wait for the writes of other frames.
 func (s *Syncer) getInventoryDelay(peer roster.NodeID, isPeriodic bool) time.Duration {
 	if isPeriodic && s.Peers.IsRelayLink(peer) {
@@ -30,6 +36,9 @@ func (s *Syncer) requestInventory(ctx context.Context, peer roster.NodeID, heigh
 	if delay > 0 {
 		ctx = transport.WithDeferral(ctx)
 	}
+	if heights == (dispersalproto.HeightRange{}) && !isPeriodic && !s.IsCurrent() {
+		heights = catchUpTip
+	}
 	return s.Peers.SendRequest(ctx, RequestTimeout+delay, peer, dispersalproto.KindGetInventory, heights.Encode(), dispersalproto.MaxInventorySize)
 }
 
@@ -38,6 +47,10 @@ func (s *Syncer) serveInventory(_ context.Context, _ roster.NodeID, payload []by
 	heights, err := dispersalproto.DecodeHeightRange(payload)
 	if err != nil {
 		return nil, err
+	}
+	if heights == catchUpTip {
+		s.servedCatchUpCount.Add(1)
+		heights = dispersalproto.HeightRange{}
 	}
 	wasCurrent, head := s.IsCurrent(), s.Ledger.Head()
 	inventory := dispersalproto.Inventory{Head: head}

@@ -54,6 +54,8 @@ type Syncer struct {
 	reports          tipReports
 	storageRetention storageRetention
 	joinHeight       atomic.Pointer[inspection.JoinHeight] // see trackJoinHeight
+
+	servedCatchUpCount atomic.Uint64
 }
 
 // New registers the handlers of inventories and of the join height. The caller serves records, and calls Start.

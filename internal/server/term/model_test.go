@@ -18,9 +18,9 @@ import (
 // The holder of term 1 has signed one header. One or two other processes, with empty disks and any producer's key, run elections. Each message
 // to one server is a step, and any step may be delayed forever, which covers pauses, partitions and crashes.
 // Server 0 of each role may restart with an empty disk at any step, any number of times. Two things are one step: a server's
-// catch-up, and the moment that the two rounds of witness.Quorum prove.
+// catch-up, and the moment that the two rounds of witness.Quorum prove. With hasOneRound the header's mixed quorum needs no such moment.
 
-var runsFullModel = flag.Bool("full-model", false, "also explore every state of two elections without a disk loss, which takes 3 minutes and 3 GiB")
+var runsFullModel = flag.Bool("full-model", false, "also explore every state of two elections without a disk loss, and of one witness round, which takes 8 minutes and 5 GiB")
 
 const (
 	roleSize    = 3
@@ -43,6 +43,10 @@ type modelRules struct {
 	startStorageCount, startRelayCount, currentCount        int
 
 	skipsSecondRound, skipsFence, skipsCatchUp, ignoresAllocations bool
+	// hasOneRound witnesses the header by unchanged servers. ignoresCatchUps lets only a restart change one.
+	hasOneRound, ignoresCatchUps bool
+	// electsAfterWitnesses keeps the candidates silent until the header is witnessed.
+	electsAfterWitnesses bool
 	// skipsRelayGate lets the votes of half of the relays make a block available, without witnesses.
 	skipsRelayGate bool
 	keepsDisks     bool
@@ -78,6 +82,10 @@ const (
 	noAnswer answer = iota
 	answeredBeforeRestart
 	answeredInThisRun
+
+	// With hasOneRound, a header's answer is one of these or noAnswer.
+	changedBeforeAnswer = answeredBeforeRestart
+	answeredUnchanged   = answeredInThisRun
 )
 
 type modelServer struct {
@@ -189,6 +197,9 @@ func (m *model) isStored(s *modelState, getAnswer func(modelServer) answer, coun
 	if m.skipsSecondRound {
 		holders = answered
 	}
+	if countsVotes && m.hasOneRound {
+		answered = holders
+	}
 	if countsVotes {
 		answered |= s.selectServers(func(server modelServer) bool { return server.hasVoted })
 	}
@@ -220,6 +231,13 @@ func (m *model) visitSuccessors(s modelState, visit func(modelState, step)) {
 			return
 		}
 	}
+	if m.hasOneRound && !s.isWitnessed {
+		next := s
+		for index := range next.servers {
+			next.servers[index].headerAnswer = noAnswer
+		}
+		visit(next, step{"a round for the header begins", 0, 0})
+	}
 	for index, server := range s.servers {
 		// Only storage nodes must be current to answer.
 		if server.isCurrent || index >= roleSize || m.skipsCatchUp {
@@ -236,12 +254,18 @@ func (m *model) visitAnswers(s modelState, index int, visit func(modelState, ste
 	if m.admitsHeader(&s, server) && !s.isWitnessed {
 		next := s
 		next.servers[index].hasHeader, next.servers[index].headerAnswer = true, answeredInThisRun
+		if m.hasOneRound && server.headerAnswer == changedBeforeAnswer {
+			next.servers[index].headerAnswer = changedBeforeAnswer
+		}
 		visit(next, step{"server witnesses the header", index, 0})
 	}
 	if m.admitsHeader(&s, server) && (index < roleSize || m.skipsRelayGate) {
 		next := s
 		next.servers[index].hasHeader, next.servers[index].hasVoted = true, true
 		visit(next, step{"server votes", index, 0})
+	}
+	if m.electsAfterWitnesses && !s.isWitnessed {
+		return
 	}
 	for candidateIndex, term := range m.terms {
 		next, id := s, uint8(candidateIndex+1)
@@ -275,6 +299,9 @@ func (m *model) visitRestarts(s modelState, index int, visit func(modelState, st
 		promised: headerTerm, hasVoted: server.hasVoted, headerAnswer: min(server.headerAnswer, answeredBeforeRestart),
 		answers: [2]answer{min(server.answers[0], answeredBeforeRestart), min(server.answers[1], answeredBeforeRestart)},
 	}
+	if m.hasOneRound && !s.isWitnessed {
+		next.servers[index].headerAnswer = max(server.headerAnswer, changedBeforeAnswer)
+	}
 	visit(next, step{"server restarts with an empty disk", index, 0})
 	current := s.selectServers(func(server modelServer) bool { return server.isCurrent })
 	for peers := serverSet(0); peers < 1<<serverCount && !server.isCurrent; peers++ {
@@ -287,6 +314,9 @@ func (m *model) visitRestarts(s modelState, index int, visit func(modelState, st
 			if peers.has(peerIndex) {
 				updated.promised, updated.hasHeader = max(updated.promised, peer.promised), updated.hasHeader || peer.hasHeader
 				updated.allocation = m.selectLaterAllocation(&s, updated.allocation, peer.allocation)
+				if m.hasOneRound && !m.ignoresCatchUps && !s.isWitnessed {
+					next.servers[peerIndex].headerAnswer = max(peer.headerAnswer, changedBeforeAnswer)
+				}
 			}
 		}
 		updated.isCurrent = true
@@ -452,6 +482,17 @@ func TestModelOfASealIsSafeInEveryState(t *testing.T) {
 	}
 }
 
+func TestModelWithOneRoundOfUnchangedWitnessesIsSafe(t *testing.T) {
+	t.Parallel()
+	rules := newModelRules(2)
+	rules.hasOneRound = true
+	rules.electsAfterWitnesses = !*runsFullModel
+	stateCount, violation := newModel(rules).exploreStates()
+	if t.Logf("%d states", stateCount); violation != "" {
+		t.Error(violation)
+	}
+}
+
 func TestModelOfTwoElectionsIsSafeInEveryStateWithoutADiskLoss(t *testing.T) {
 	if !*runsFullModel {
 		t.Skip("needs -full-model")
@@ -473,6 +514,7 @@ func TestModelFindsTheViolationOfEachWeakenedRule(t *testing.T) {
 		"StartQuorumOneRelayShort":        func(r *modelRules) { r.startRelayCount-- },
 		"OneCurrentServerTooFew":          func(r *modelRules) { r.currentCount-- },
 		"NoSecondRound":                   func(r *modelRules) { r.skipsSecondRound = true },
+		"OneRoundIgnoresCatchUps":         func(r *modelRules) { r.hasOneRound, r.electsAfterWitnesses, r.ignoresCatchUps = true, true, true },
 		"NoRelayGate":                     func(r *modelRules) { r.skipsRelayGate = true },
 		"NoFence":                         func(r *modelRules) { r.skipsFence = true },
 		"SealInOneRound":                  func(r *modelRules) { r.sealsEpoch, r.skipsClaim = true, true },

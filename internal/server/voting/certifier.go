@@ -7,11 +7,9 @@ package voting
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
-	"github.com/baltra/dasnet/internal/protocol/ranking"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/service"
 )
@@ -67,14 +65,6 @@ func (c *Certifier) CancelHeader(hash header.Hash) (elapsed time.Duration, wasPe
 // which aggregators are running. certificate must be verified and stay unmodified.
 func (c *Certifier) RecordCertificate(height uint64, certificate header.Certificate) {
 	c.sender.recordCertificate(height, certificate)
-}
-
-// IsAggregator reports whether this node is among the first recipients of the votes for a header, if the voters have its links.
-func (c *Certifier) IsAggregator(hash header.Hash) bool {
-	runtime := c.sender.runtime
-	ranked := ranking.RankStorageNodes(len(runtime.Network.Storage), hash, 0)
-	ranked = slices.DeleteFunc(ranked, func(node roster.NodeID) bool { return node != runtime.Self && !runtime.Mesh.IsConnected(node) })
-	return slices.Index(ranked, runtime.Self) < initialAggregatorCount
 }
 
 // CountPendingVotes returns the number of this node's votes that await a certificate.

@@ -2,15 +2,12 @@ package voting
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/header"
-	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/witness"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
@@ -28,23 +25,17 @@ const (
 // height of an available block. The storage certificate does not prove that: its aggregator may be malicious.
 type witnessGate struct {
 	certifier     *RelayCertifier
+	announcements *witness.Announcements
 	confirmations sync.WaitGroup
 
-	mutex     sync.Mutex
-	witnessed []header.Hash // oldest first
+	mutex sync.Mutex
 	// cancels ends each confirmation in progress.
 	cancels map[header.Hash]context.CancelFunc
 }
 
 func newWitnessGate(certifier *RelayCertifier) *witnessGate {
 	g := &witnessGate{certifier: certifier, cancels: map[header.Hash]context.CancelFunc{}}
-	certifier.runtime.Mesh.Handle(witness.KindWitnessed, len(header.Hash{}), func(from roster.NodeID, payload []byte) error {
-		if from.Role != roster.RoleProducer || len(payload) != len(header.Hash{}) {
-			return fmt.Errorf("%d bytes from %s, expected the hash of a witnessed header from the producer", len(payload), from)
-		}
-		g.markWitnessed(header.Hash(payload))
-		return nil
-	})
+	g.announcements = witness.NewAnnouncements(certifier.runtime.Mesh, g.handleWitnessed)
 	return g
 }
 
@@ -57,7 +48,7 @@ func (g *witnessGate) admitRecord(ctx context.Context, record ledger.Record) boo
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if slices.Contains(g.witnessed, hash) {
+	if timing.IsClosed(g.announcements.GetSignal(hash)) {
 		return true
 	}
 	if g.cancels[hash] == nil && len(g.cancels) < maxConfirmationCount {
@@ -90,15 +81,14 @@ func (g *witnessGate) confirmHeader(ctx context.Context, hash header.Hash) {
 		requestCtx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 		err := replica.Witnesses().ConfirmInMemory(requestCtx, record.Header, record.Certificate)
 		if cancel(); err == nil {
-			g.markWitnessed(hash)
+			g.announcements.MarkWitnessed(hash)
 			return
 		}
 	}
 }
 
-func (g *witnessGate) markWitnessed(hash header.Hash) {
+func (g *witnessGate) handleWitnessed(hash header.Hash) {
 	g.mutex.Lock()
-	g.witnessed = append(g.witnessed[max(0, len(g.witnessed)+1-MaxHeaderCount):], hash)
 	if cancel := g.cancels[hash]; cancel != nil {
 		cancel()
 	}

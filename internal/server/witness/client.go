@@ -3,19 +3,26 @@ package witness
 import (
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/ranking"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/transport"
 )
 
-// preferredWitnessCount exceeds the at most 3 storage nodes by which a certificate's signers miss a witness quorum.
-const preferredWitnessCount = 6
+const (
+	// preferredWitnessCount exceeds the at most 3 storage nodes by which a certificate's signers miss a witness quorum.
+	preferredWitnessCount = 6
+	// announcedAggregatorCount is twice the number of storage nodes that get a block's votes at first.
+	announcedAggregatorCount = 8
+)
 
-var errNotDurable = errors.New("the server has the header only in memory")
+var errNotStored = errors.New("the server has refused the header, or has it only in memory")
 
 // Client asks servers to witness headers. It is safe for concurrent use.
 type Client struct {
@@ -25,11 +32,17 @@ type Client struct {
 	serveLocally transport.RequestHandler
 	// wasCertificateShort is set while the latest certificate has fewer than 2f+1 signers.
 	wasCertificateShort atomic.Bool
+
+	mutex sync.Mutex
+	// queues has an entry for each server with a request in flight.
+	queues map[roster.NodeID][]*queuedHeader
+	// versions holds the latest reply of each server.
+	versions map[roster.NodeID]Version
 }
 
 // NewClient returns a Client. serveLocally is the node's own handler of Kind, or nil on the producer.
 func NewClient(network *roster.Network, mesh transport.Mesh, serveLocally transport.RequestHandler) *Client {
-	return &Client{network: network, mesh: mesh, serveLocally: serveLocally}
+	return &Client{network: network, mesh: mesh, serveLocally: serveLocally, queues: map[roster.NodeID][]*queuedHeader{}, versions: map[roster.NodeID]Version{}}
 }
 
 // IsWitnessedBy reports whether the signers of a verified certificate are a witness quorum.
@@ -70,14 +83,15 @@ func (c *Client) Confirm(ctx context.Context, blockHeader header.Header, certifi
 	return c.newQuorum(blockHeader, certificate, true).Run(ctx)
 }
 
-// ConfirmAndAnnounce is Confirm for the producer. It tells the relays of a success, which saves each its own requests.
+// ConfirmAndAnnounce is Confirm for the producer. It tells the relays and the aggregators of a success, which saves each its own requests.
 func (c *Client) ConfirmAndAnnounce(ctx context.Context, blockHeader header.Header, certificate header.Certificate) error {
 	if err := c.Confirm(ctx, blockHeader, certificate); err != nil {
 		return err
 	}
 	hash := blockHeader.Hash()
-	for _, relay := range c.network.ListNodes(roster.RoleRelay) {
-		c.mesh.Send(relay, KindWitnessed, transport.PriorityHigh, hash[:])
+	aggregators := slices.DeleteFunc(ranking.RankStorageNodes(len(c.network.Storage), hash, 0), func(node roster.NodeID) bool { return !c.isReachable(node) })
+	for _, node := range slices.Concat(aggregators[:min(len(aggregators), announcedAggregatorCount)], c.network.ListNodes(roster.RoleRelay)) {
+		c.mesh.Send(node, KindWitnessed, transport.PriorityHigh, hash[:])
 	}
 	return nil
 }
@@ -102,38 +116,37 @@ func (c *Client) ConfirmBesideSigners(ctx context.Context, blockHeader header.He
 }
 
 func (c *Client) newQuorum(blockHeader header.Header, certificate header.Certificate, mustBeDurable bool) Quorum {
-	payload, signers := Request{Header: blockHeader}.Encode(), listSigners(c.network, certificate)
+	signers := listSigners(c.network, certificate)
 	preferred := slices.DeleteFunc(c.listServers(), func(node roster.NodeID) bool { return !c.isReachable(node) })
-	if certificate != nil && !c.ExpectsMixedQuorum() {
+	// An aggregator asks at every certificate, and further votes usually answer first. The producer asks only if they have not.
+	if c.serveLocally != nil && !c.ExpectsMixedQuorum() {
 		preferred = slices.DeleteFunc(preferred, func(node roster.NodeID) bool { return node.Role != roster.RoleStorage || signers[node] })
 		rand.Shuffle(len(preferred), func(i, j int) { preferred[i], preferred[j] = preferred[j], preferred[i] })
 		preferred = preferred[:min(len(preferred), preferredWitnessCount)]
 	}
+	c.mutex.Lock()
+	earlierVersions := maps.Clone(c.versions)
+	c.mutex.Unlock()
+	var unchanged sync.Map
 	return Quorum{
 		Network: c.network, Preferred: preferred, Signers: signers,
 		StoreAt: func(ctx context.Context, node roster.NodeID) (uint64, error) {
-			reply, err := c.sendRequest(ctx, node, payload)
-			if err == nil && mustBeDurable && !reply.IsDurable {
-				err = errNotDurable
+			version, result, err := c.storeHeader(ctx, node, blockHeader)
+			if err == nil && result != ResultDurable && (mustBeDurable || result != ResultInMemory) {
+				err = errNotStored
 			}
-			return reply.Incarnation, err
+			if earlier, isKnown := earlierVersions[node]; err == nil && isKnown && version == earlier {
+				unchanged.Store(node, true)
+			}
+			return version.Incarnation, err
+		},
+		IsUnchanged: func(node roster.NodeID) bool {
+			_, found := unchanged.Load(node)
+			return found
 		},
 	}
 }
 
 func (c *Client) listServers() []roster.NodeID {
 	return c.network.ListNodes(roster.RoleStorage, roster.RoleRelay)
-}
-
-func (c *Client) sendRequest(ctx context.Context, node roster.NodeID, payload []byte) (_ Reply, err error) {
-	var reply []byte
-	if node == c.mesh.Self() {
-		reply, err = c.serveLocally(ctx, node, payload)
-	} else {
-		reply, err = c.mesh.Request(ctx, node, Kind, payload, ReplySize)
-	}
-	if err != nil {
-		return Reply{}, err
-	}
-	return decodeReply(reply)
 }

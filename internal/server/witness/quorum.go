@@ -14,8 +14,8 @@ const maxIncarnationCount = 3
 
 // Quorum stores one fact on a witness quorum.
 //
-// The members of a mixed quorum must hold the fact at one moment. Otherwise a member could lose its disk and become
-// current without the fact, before the last one has stored it. So they answer twice, with the same incarnation.
+// A member of a mixed quorum must not lose its disk and become current without the fact, before the last one has stored it.
+// Either all are unchanged, so that no server has caught up from them meanwhile, or all answer twice with the same incarnation.
 type Quorum struct {
 	Network *roster.Network
 	// Preferred are the servers that the first round asks at once.
@@ -24,6 +24,8 @@ type Quorum struct {
 	Signers roster.NodeSet
 	// StoreAt returns the incarnation of node once that holds the fact. It is called concurrently, and again after an error.
 	StoreAt func(ctx context.Context, node roster.NodeID) (incarnation uint64, err error)
+	// IsUnchanged, if set, reports whether node has stored the fact with a Version that it already had before Run.
+	IsUnchanged func(node roster.NodeID) bool
 }
 
 // Run returns nil once a witness quorum holds the fact. If ctx ends first, the error names the missing members.
@@ -51,7 +53,7 @@ func (q Quorum) Run(ctx context.Context) error {
 		switch {
 		case !isStorageOnly() && !q.Network.HasWitnessQuorum(holders.Has):
 			return q.Network.CheckWitnessQuorum(holders.Has)
-		case isStorageOnly(), q.Network.HasWitnessQuorum(answers.repeated.Has):
+		case isStorageOnly(), q.Network.HasWitnessQuorum(answers.repeated.Has), q.IsUnchanged != nil && q.Network.HasWitnessQuorum(q.IsUnchanged):
 			return nil
 		}
 		round.Preferred = slices.DeleteFunc(slices.Clone(round.Nodes), func(node roster.NodeID) bool { return !holders[node] })

@@ -42,7 +42,7 @@ type Renewer struct {
 
 // missedRenewal is a request that a relay has not answered.
 type missedRenewal struct {
-	payload []byte
+	request Request
 	expiry  time.Time // the end of the retention that the receipt promises
 }
 
@@ -62,7 +62,7 @@ func NewRenewer(client *Client) *Renewer {
 func (r *Renewer) Renew(ctx context.Context, certified header.Header, certificate header.Certificate, onMissingShards func()) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	network, payload := r.client.network, Request{certified, certificate}.Encode()
+	network, request := r.client.network, Request{[]header.Header{certified}, certificate}
 	var mutex sync.Mutex
 	renewed, pruned, shardless := roster.NodeSet{}, roster.NodeSet{}, roster.NodeSet{}
 	isPruned := func() bool { return !network.HasWitnessQuorum(func(node roster.NodeID) bool { return !pruned[node] }) }
@@ -71,7 +71,7 @@ func (r *Renewer) Renew(ctx context.Context, certified header.Header, certificat
 	quorum := Quorum{
 		Network: network, Preferred: r.client.listServers(),
 		StoreAt: func(ctx context.Context, node roster.NodeID) (uint64, error) {
-			reply, err := r.client.sendRequest(ctx, node, payload)
+			reply, err := r.client.sendRequest(ctx, node, request)
 			mutex.Lock()
 			defer mutex.Unlock()
 			renewed[node] = renewed[node] || err == nil
@@ -85,8 +85,8 @@ func (r *Renewer) Renew(ctx context.Context, certified header.Header, certificat
 				if shardless[node], err = true, errNoShards; network.CountNodes(roster.RoleStorage, mayHaveShards) < network.Quorum() {
 					reportMissingShards()
 				}
-			case !reply.IsDurable:
-				err = errNotDurable
+			case reply.Results[0] != ResultDurable:
+				err = errNotStored
 			}
 			return reply.Incarnation, err
 		},
@@ -112,7 +112,7 @@ func (r *Renewer) Renew(ctx context.Context, certified header.Header, certificat
 	requests.Wait()
 	for relay := range r.missed {
 		if !renewed[relay] {
-			r.addMissedRenewal(relay, missedRenewal{payload: payload, expiry: time.Now().Add(network.Retention)})
+			r.addMissedRenewal(relay, missedRenewal{request: request, expiry: time.Now().Add(network.Retention)})
 		}
 	}
 	return nil
@@ -135,7 +135,7 @@ func (r *Renewer) Run(ctx context.Context) error {
 				select {
 				case <-ctx.Done():
 				case renewal := <-queue:
-					if time.Now().Before(renewal.expiry) && !r.repeatRenewal(ctx, relay, renewal.payload) {
+					if time.Now().Before(renewal.expiry) && !r.repeatRenewal(ctx, relay, renewal.request) {
 						r.addMissedRenewal(relay, renewal)
 						timing.Sleep(ctx, renewalRetryInterval)
 					}
@@ -149,9 +149,9 @@ func (r *Renewer) Run(ctx context.Context) error {
 
 // repeatRenewal reports whether relay gave a final answer. A refusal is one: the relay has pruned
 // the record, or has none yet and starts a full window when it gets it.
-func (r *Renewer) repeatRenewal(ctx context.Context, relay roster.NodeID, payload []byte) bool {
+func (r *Renewer) repeatRenewal(ctx context.Context, relay roster.NodeID, request Request) bool {
 	ctx, cancel := context.WithTimeout(ctx, renewalTimeout)
 	defer cancel()
-	_, err := r.client.sendRequest(ctx, relay, payload)
+	_, err := r.client.sendRequest(ctx, relay, request)
 	return err == nil || errors.As(err, new(*transport.RemoteError)) && !transport.HasCode(err, CodeRateLimit)
 }

@@ -64,7 +64,7 @@ func TestRestartOfAMemberOfAMixedQuorumCostsAnotherRound(t *testing.T) {
 }
 
 func FuzzDecodeRequest(f *testing.F) {
-	f.Add(Request{header.Header{Height: 1, Commitment: square.Commitment{BlockLength: 1}}, []byte{1}}.Encode())
+	f.Add(Request{[]header.Header{{Height: 1, Commitment: square.Commitment{BlockLength: 1}}}, []byte{1}}.Encode())
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		if request, err := DecodeRequest(payload); err == nil && !bytes.Equal(request.Encode(), payload) {
 			t.Fatalf("%x encodes to %x", payload, request.Encode())
