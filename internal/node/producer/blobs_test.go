@@ -176,6 +176,45 @@ func TestOnlyFullBlocksSpendTheBurst(t *testing.T) {
 	})
 }
 
+func TestBurstRefillsUnderContinuousSmallBlobs(t *testing.T) {
+	runCustomTest(t, setup{options: defaultOptions, configure: func(network *roster.Network) {
+		setBlobLimits(network)
+		network.BurstBlockCount, network.BurstSize = 6, 6*fullBlockLength
+	}}, func(t *testing.T, f *fixture) {
+		for round := range 2 {
+			start := time.Now()
+			for range 4 {
+				f.submitBlob("a", strings.Repeat("x", fullBlockLength), "", http.StatusOK)
+			}
+			if time.Since(start) > 0 {
+				t.Errorf("burst %d took %s, expected no wait", round, time.Since(start))
+			}
+			for index := range 12 {
+				start := time.Now()
+				if f.submitBlob("a", "small", "", http.StatusOK); time.Since(start) > blobInterval*3/2 || index == 11 && time.Since(start) > blobInterval {
+					t.Errorf("small blob %d waited %s, expected at most 1.5 intervals, and 1 after the refill", index, time.Since(start))
+				}
+			}
+		}
+	})
+}
+
+func TestRawBlocksAndBlobsTakeTurnsInABacklog(t *testing.T) {
+	runBlobTest(t, func(t *testing.T, f *fixture) {
+		var rawBlocks sync.WaitGroup
+		defer rawBlocks.Wait()
+		for index := range 9 {
+			rawBlocks.Go(func() { f.sendRequest(newKeyedSubmission("raw", fmt.Sprint(index)), http.StatusOK) })
+			synctest.Wait()
+		}
+		for _, expected := range []uint64{5, 7, 9} {
+			if height := f.submitBlob("a", strings.Repeat("x", fullBlockLength), "", http.StatusOK).Height; height != expected {
+				t.Errorf("a blob has height %d, expected %d", height, expected)
+			}
+		}
+	})
+}
+
 func TestMoreBlobsThanAnIndexHoldsSpanBlocks(t *testing.T) {
 	runCustomTest(t, setup{options: defaultOptions}, func(t *testing.T, f *fixture) {
 		var submissions sync.WaitGroup

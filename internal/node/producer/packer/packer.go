@@ -45,8 +45,8 @@ type Packer struct {
 	indexes *indexStore
 	// arrived signals that a blob was queued.
 	arrived chan struct{}
-	// sealedAt is when the latest block took its blobs, and nextPartialTime when the sustained rate admits one that is not full. Only Run uses them.
-	sealedAt, nextPartialTime time.Time
+	// sealedAt is when the latest block took its blobs. Only Run uses it.
+	sealedAt time.Time
 
 	mutex  sync.Mutex
 	queues queueSet
@@ -135,13 +135,21 @@ func (p *Packer) getLimits() limits {
 	return limits{fullLength: int(max(1, min(float64(network.MaxBlockSize), sustainedLength))), maxLength: network.MaxBlockSize}
 }
 
+// getPartialDelay returns the time until a block that is not full may be sealed. While the burst is
+// spent, such blocks leave a third of the sustained rate to refill it, or continuous traffic would keep it empty.
+func (p *Packer) getPartialDelay() time.Duration {
+	interval := p.config.Sequencer.GetNetwork().MinBlockInterval
+	delay := time.Until(p.sealedAt.Add(interval))
+	return max(delay, min(delay+interval/2, p.config.Sequencer.GetBurstRefillDelay()))
+}
+
 // waitUntilDue returns the length that the rate limits must admit for the next block, or 0 once ctx has ended.
 func (p *Packer) waitUntilDue(ctx context.Context) int {
 	for ctx.Err() == nil {
 		p.mutex.Lock()
 		requiredLength, isFull := p.queues.measureDemand(p.getLimits())
 		p.mutex.Unlock()
-		switch delay := time.Until(p.nextPartialTime); {
+		switch delay := p.getPartialDelay(); {
 		case requiredLength == 0:
 			timing.WaitForSignal(ctx, p.arrived)
 		case isFull || delay <= 0:
@@ -162,7 +170,6 @@ func (p *Packer) appendBlock(term sequencer.Term, requiredLength int) {
 			return nil
 		}
 		p.sealedAt = time.Now()
-		p.nextPartialTime = p.sealedAt.Add(p.config.Sequencer.GetNetwork().MinBlockInterval)
 		parts = [][]byte{nil}
 		for _, pending := range sealed {
 			index, parts = append(index, pending.entry), append(parts, pending.upload.data)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/timing"
@@ -30,12 +29,17 @@ func (s *Sequencer) WaitForTerm(ctx context.Context) (Term, error) {
 // ExplainQueueTimeout returns the error of a submission that has timed out without a height.
 func (s *Sequencer) ExplainQueueTimeout() error { return s.addTimeoutCause(errQueued) }
 
-// AppendBlobBlock adds a block of blobs in term, and starts its dispersal. It waits behind the earlier raw blocks until the rate limits
+// GetBurstRefillDelay returns the time until at most one block of the burst is spent.
+func (s *Sequencer) GetBurstRefillDelay() time.Duration {
+	return getRefillDelay(s.pacer.blockTokens, s.pacer.blockTokens.Burst()-1)
+}
+
+// AppendBlobBlock adds a block of blobs in term, and starts its dispersal. It waits behind at most one raw block, until the rate limits
 // admit a block of requiredLength bytes, and only then calls seal with the length that they admit. seal returns the
 // parts of the block, or none, in which case both results are nil. After an error the block has no height.
 func (s *Sequencer) AppendBlobBlock(term Term, requiredLength int, seal func(admittedLength int) [][]byte) (*blocklog.Block, error) {
 	ctx, a := term.Context(), &admission{Sequencer: s}
-	queued, _ := s.pacer.enqueueBlock(requiredLength, math.MaxInt64)
+	queued := s.pacer.enqueueBlobBlock(requiredLength)
 	defer s.pacer.dequeueBlock(queued)
 	if !queued.waitUntilFirst(ctx) || a.waitForWindow(ctx) != nil || !timing.Sleep(ctx, s.pacer.getTokenDelay(requiredLength)) {
 		return nil, errTermEnded

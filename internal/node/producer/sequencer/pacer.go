@@ -21,7 +21,7 @@ type pacer struct {
 	byteTokens  *rate.Limiter
 
 	mutex       sync.Mutex
-	queue       []*queuedBlock // the submissions that will take tokens, in order of arrival
+	queue       []*queuedBlock // the blocks that will take tokens: raw ones in order of arrival, and at most one of blobs
 	queuedBytes int
 	// lastRetryAt is when the most recently refused submission may return.
 	lastRetryAt time.Time
@@ -29,9 +29,10 @@ type pacer struct {
 
 // queuedBlock is an element of the pacer's queue. Only the first one may take tokens.
 type queuedBlock struct {
-	length  int
-	delay   time.Duration // estimated, until it has its tokens
-	isFirst chan struct{} // closed once the earlier blocks have left the queue
+	length   int
+	delay    time.Duration // estimated, until it has its tokens
+	isFirst  chan struct{} // closed once the earlier blocks have left the queue
+	hasBlobs bool
 }
 
 // waitUntilFirst returns false if ctx ends first.
@@ -83,13 +84,18 @@ func (p *pacer) drainTokens(lastSignedAt time.Time) {
 	p.byteTokens.AllowN(lastSignedAt, p.byteTokens.Burst())
 }
 
-// enqueueBlock appends a block to the queue.
+// enqueueBlock appends a raw block to the queue.
 // It refuses a block whose turn is more than maxDelay away. blockLength plays no part in that, or
 // smaller blocks would keep the queue too long for a large one. After a nil error the caller must call dequeueBlock.
 func (p *pacer) enqueueBlock(blockLength int, maxDelay time.Duration) (*queuedBlock, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	delay := max(getRefillDelay(p.blockTokens, len(p.queue)+1), getRefillDelay(p.byteTokens, p.queuedBytes))
+	blockCount, byteCount := len(p.queue)+1, p.queuedBytes
+	if index := slices.IndexFunc(p.queue, func(queued *queuedBlock) bool { return queued.hasBlobs }); index >= 0 {
+		// Another block of blobs may follow each raw one.
+		blockCount, byteCount = blockCount+len(p.queue)-1, byteCount+(len(p.queue)-1)*p.queue[index].length
+	}
+	delay := max(getRefillDelay(p.blockTokens, blockCount), getRefillDelay(p.byteTokens, byteCount))
 	if delay > maxDelay {
 		err := fmt.Errorf("%w (one block per %s and %d bytes per second): no height was assigned, "+
 			"because the block would wait %s behind %d others, and the limit is %s",
@@ -97,12 +103,25 @@ func (p *pacer) enqueueBlock(blockLength int, maxDelay time.Duration) (*queuedBl
 			delay.Round(time.Millisecond), len(p.queue), maxDelay)
 		return nil, &RateLimitError{err, p.scheduleRetry(delay-maxDelay, delay)}
 	}
-	p.queuedBytes += blockLength
-	queued := &queuedBlock{blockLength, max(delay, getRefillDelay(p.byteTokens, p.queuedBytes)), make(chan struct{})}
-	if p.queue = append(p.queue, queued); len(p.queue) == 1 {
+	queued := &queuedBlock{length: blockLength, delay: max(delay, getRefillDelay(p.byteTokens, byteCount+blockLength))}
+	p.insertLocked(len(p.queue), queued)
+	return queued, nil
+}
+
+// enqueueBlobBlock puts a block of blobs behind the first block of the queue, so the two kinds take turns. The caller must call dequeueBlock.
+func (p *pacer) enqueueBlobBlock(blockLength int) *queuedBlock {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	queued := &queuedBlock{length: blockLength, hasBlobs: true}
+	p.insertLocked(min(1, len(p.queue)), queued)
+	return queued
+}
+
+func (p *pacer) insertLocked(index int, queued *queuedBlock) {
+	p.queuedBytes, queued.isFirst = p.queuedBytes+queued.length, make(chan struct{})
+	if p.queue = slices.Insert(p.queue, index, queued); index == 0 {
 		close(queued.isFirst)
 	}
-	return queued, nil
 }
 
 // scheduleRetry returns a delay in [minDelay, maxDelay] that makes refused submissions return in the order of their
