@@ -18,7 +18,7 @@ const (
 	surveyTimeout    = pingTimeout + time.Second
 	surveySampleSize = 3
 	// A sample that finds no active producer precedes the full survey by minVacancyDuration,
-	// plus vacancyStep for each lower index, so that producers rarely claim at the same time.
+	// plus vacancyStep for each lower index but that of the incumbent, so that producers rarely claim at the same time.
 	minVacancyDuration = time.Second
 	vacancyStep        = 400 * time.Millisecond
 )
@@ -67,13 +67,17 @@ func (s *Server) serveSurvey(ctx context.Context, from roster.NodeID, payload []
 
 // FindVacancy returns the argument of the next Elect once n - f storage nodes reach no other active producer.
 // An active producer reaches n - f of them too, so it is not superseded. The error is then an *IncumbentError.
-// The result is nil on a network with one producer.
-func (c *Candidate) FindVacancy(ctx context.Context) (*Vacancy, error) {
+// incumbent is that of the previous call, or zero. The result is nil on a network with one producer.
+func (c *Candidate) FindVacancy(ctx context.Context, incumbent roster.NodeID) (*Vacancy, error) {
 	network := c.runtime.Network
 	if len(network.Producers) == 1 {
 		return nil, nil
 	}
-	sampleCtx, cancel := context.WithTimeout(ctx, minVacancyDuration+time.Duration(c.runtime.Self.Index)*vacancyStep)
+	rank := c.runtime.Self.Index
+	if incumbent.Role == roster.RoleProducer && incumbent.Index < rank {
+		rank--
+	}
+	sampleCtx, cancel := context.WithTimeout(ctx, minVacancyDuration+time.Duration(rank)*vacancyStep)
 	defer cancel()
 	const sampleMajority = surveySampleSize/2 + 1
 	if sample := c.runSurvey(sampleCtx, c.sampleServers(roster.RoleStorage, surveySampleSize), sampleMajority, sampleMajority); sample.activeCount >= sampleMajority {

@@ -171,6 +171,9 @@ func (u *Upload) WaitForSync() error {
 	return nil
 }
 
+// IsCommitted reports whether a block has taken over the upload's file.
+func (u *Upload) IsCommitted() bool { return u.isCommitted }
+
 // Data returns the block. It is valid until Release.
 func (u *Upload) Data() []byte { return u.data }
 

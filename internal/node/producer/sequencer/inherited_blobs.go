@@ -56,18 +56,22 @@ func (b *inheritedBlobBlocks) filterHeaders(ctx context.Context, reported []term
 
 // downloadOrExclude relies on the servers' promise to cast no further vote without the allocation.
 func (b *inheritedBlobBlocks) downloadOrExclude(ctx context.Context, reported term.ReportedHeader) error {
-	signed := reported.Header
-	if _, err := b.fetcher.FindByHash(ctx, signed.Hash()); !errors.Is(err, retrieval.ErrNotCertified) && !errors.Is(err, retrieval.ErrNotFound) {
-		return err
+	signed, isExcluded := reported.Header, !reported.MayHaveVotes
+	var data []byte
+	if !isExcluded {
+		_, err := b.fetcher.FindByHash(ctx, signed.Hash())
+		if !errors.Is(err, retrieval.ErrNotCertified) && !errors.Is(err, retrieval.ErrNotFound) {
+			return err
+		}
+		data, err = b.fetcher.FetchBlock(ctx, signed)
+		isExcluded = err != nil && b.fetcher.IsLost(ctx, signed.Hash())
 	}
-	data, err := b.fetcher.FetchBlock(ctx, signed)
-	isExcluded := err != nil && (!reported.MayHaveVotes || b.fetcher.IsLost(ctx, signed.Hash()))
-	if err != nil {
-		b.runtime.Logger.Warn("cannot read an uncertified block of blobs of an earlier term", "height", signed.Height, "is_left_out", isExcluded, "error", err)
+	if data == nil {
+		b.runtime.Logger.Warn("the servers lack an uncertified block of blobs of an earlier term", "height", signed.Height, "is_left_out", isExcluded)
 	}
 	b.resultMutex.Lock()
 	defer b.resultMutex.Unlock()
-	if b.excluded[signed] = isExcluded; err == nil {
+	if b.excluded[signed] = isExcluded; data != nil {
 		b.downloads[signed] = data
 	}
 	return ctx.Err()

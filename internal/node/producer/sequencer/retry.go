@@ -115,7 +115,8 @@ func (s *epochSequencer) runRetries(ctx context.Context) {
 		}
 		lookups.Wait()
 		for _, block := range due {
-			if ctx.Err() == nil && s.log.GetSnapshot(block).State <= blocklog.StatePending {
+			// A submission may have dispersed it during the lookups.
+			if ctx.Err() == nil && s.log.GetSnapshot(block).State <= blocklog.StatePending && !time.Now().Before(s.retries.getEntry(block).dueTime) {
 				s.retryBlock(block)
 			}
 		}

@@ -76,7 +76,7 @@ func (s *epochSequencer) findVacancy(ctx context.Context) (*term.Vacancy, error)
 	if err := s.witnesses.CheckLinks(); err != nil {
 		return nil, err
 	}
-	vacancy, err := s.candidate.FindVacancy(ctx)
+	vacancy, err := s.candidate.FindVacancy(ctx, *cmp.Or(s.incumbent.Load(), &roster.NodeID{}))
 	if err == nil {
 		err = s.candidate.CheckDisk()
 	}

@@ -98,7 +98,7 @@ func (s *Sequencer) addTimeoutCause(err error) error {
 		err, network.CountNodes(roster.RoleStorage, next.runtime.Mesh.IsConnected), len(network.Storage), network.Quorum())
 }
 
-// admitUpload returns the block of the submission. It disperses the block unless the submission repeats an earlier one.
+// admitUpload returns the block of the submission. It disperses the block if the producer lacked its bytes.
 func (a *admission) admitUpload(ctx context.Context, timeout *time.Timer) (block *blocklog.Block, isNew bool, err error) {
 	defer a.releaseSquare()
 	// Half of the timeout remains for dispersal and votes, however long the block's tokens take.
@@ -116,6 +116,10 @@ func (a *admission) admitUpload(ctx context.Context, timeout *time.Timer) (block
 		}
 	}
 	if block, err := a.log.Join(a.upload, a.key); block != nil || err != nil {
+		// This retry has supplied a block that an earlier term left in flight. Its lookup would only delay it.
+		if block != nil && a.upload.IsCommitted() && !block.WasCertified && block.Term > 0 && a.log.GetSnapshot(block).Header.Height > 0 && a.extendUpload(ctx) == nil {
+			a.disperseNewBlock(block)
+		}
 		return block, false, err
 	}
 	if rateLimitErr != nil {
