@@ -17,8 +17,8 @@ const (
 	PageHeightCount = 256
 )
 
-// catchUpTip selects the tip for a server that is catching up.
-var catchUpTip = dispersalproto.HeightRange{First: math.MaxUint64}
+// CatchUpTip selects the tip for a server that is catching up.
+var CatchUpTip = dispersalproto.HeightRange{First: math.MaxUint64}
 
 // CountServedCatchUps returns a number that rises before this server lists its tip for one that is catching up.
 func (s *Syncer) CountServedCatchUps() uint64 { return s.servedCatchUpCount.Load() }
@@ -37,7 +37,7 @@ func (s *Syncer) requestInventory(ctx context.Context, peer roster.NodeID, heigh
 		ctx = transport.WithDeferral(ctx)
 	}
 	if heights == (dispersalproto.HeightRange{}) && !isPeriodic && !s.IsCurrent() {
-		heights = catchUpTip
+		heights = CatchUpTip
 	}
 	return s.Peers.SendRequest(ctx, RequestTimeout+delay, peer, dispersalproto.KindGetInventory, heights.Encode(), dispersalproto.MaxInventorySize)
 }
@@ -48,7 +48,7 @@ func (s *Syncer) serveInventory(_ context.Context, _ roster.NodeID, payload []by
 	if err != nil {
 		return nil, err
 	}
-	if heights == catchUpTip {
+	if heights == CatchUpTip {
 		s.servedCatchUpCount.Add(1)
 		heights = dispersalproto.HeightRange{}
 	}

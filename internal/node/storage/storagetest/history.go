@@ -156,7 +156,7 @@ func (h *History) serveRead(server roster.NodeID, kind transport.Kind, payload [
 func (h *History) serveInventory(payload []byte) ([]byte, error) {
 	heights, err := dispersalproto.DecodeHeightRange(payload)
 	head := h.summaries[len(h.summaries)-1].Height
-	if heights == (dispersalproto.HeightRange{}) {
+	if heights == (dispersalproto.HeightRange{}) || heights == headersync.CatchUpTip {
 		heights = dispersalproto.HeightRange{First: head - min(head, headersync.TipHeightCount), Last: head}
 	}
 	if heights.First < h.LowestHeight.Load() {
