@@ -87,3 +87,13 @@ About as much again goes into steps, because joins make relays write to each oth
 | Delayed acknowledgements on server links | 7% of all packets on loopback, in one overloaded run | They can stall a transfer for 40 ms, and only separate machines can show whether they do |
 | Strips of 1,024 bytes in a repair | 1.3 ms of 29 | Their 512 KiB fill the level 2 cache of older processors |
 | Passing buffers to the transport instead of copying them | Under 1% of a relay's time | The first touch of a cold buffer costs the time, whoever makes it |
+
+## At the large load
+
+With 32 MiB every 2 s a wallet in a swarm took 1.77 ms per block with 20 servers on a busy machine, and 2.1 ms on separate machines with 82. Signatures are 76% of that. The other 0.42 ms are flat:
+both layers of the replies 46 µs, renewals 47, reading the link 25, the samples 19 and the collector 40. It downloads 31,575 B and holds 6,910 B. In Chromium a block takes 30 to 33 ms on a busy machine.
+
+The fastest of 500 runs, in µs: both Miller loops 447 with precomputed lines, 453 without and 473 with only the generator's; final exponentiation 313; hash 76; subgroup check 40; 129 absent keys of 328, 140.
+So the certificate and the header alone take 1.07 ms on an idle core, and the target of 1.5 ms is out of reach while both threads of a core verify.
+
+Since header version 2 a record exceeded the swarm's pages of 4 KiB. The pages were reserved and never used, and the records stayed in a heap that grows to three times its live size. Pages now fit the records.

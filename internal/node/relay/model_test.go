@@ -94,6 +94,7 @@ type model struct {
 	labels      []string
 	latencies   map[uint64][]time.Duration
 	eventCounts map[string]int
+	wave        modelWave
 }
 
 // TestModelOfSeparateMachines is a measurement. It prints each block's latency, and fails only if a verdict is missing.
@@ -118,6 +119,7 @@ func TestModelOfSeparateMachines(t *testing.T) {
 		cancel()
 		reporter.Wait()
 		m.reportBlocks()
+		m.wave.reportDelays()
 	})
 }
 
@@ -160,7 +162,7 @@ func (m *model) startNodes() {
 		}
 		m.StartCustomNode(node, func(runtime *service.Runtime) []func(context.Context) error {
 			started, err := relay.NewWithLimits(runtime, func(limits *relay.Limits) {
-				for _, size := range []*int{&limits.WindowSize, &limits.RoundSize, &limits.BundledSize, &limits.PendingSize} {
+				for _, size := range []*int{&limits.WindowSize, &limits.RoundSize, &limits.BundledSize, &limits.PendingSize, &limits.Fetch.BytesPerSecond, &limits.Fetch.BurstSize, &limits.Fetch.LinkRate} {
 					*size = int(float64(*size) / byteFactor)
 				}
 			})
@@ -174,12 +176,15 @@ func (m *model) startNodes() {
 	network := m.Network.WithSharedSignatureChecks()
 	for index := range *modelLightCount {
 		lightMachine := m.load.newMachine(index, m.load.lightDelay)
+		isInWave := index%*modelWaveRatio == 0
 		node, err := light.Start(light.Config{
-			Network: network, Logger: slog.New(eventCounter{m}), OnVerdict: m.recordVerdict,
+			Network: network, Logger: slog.New(eventCounter{m}), OnVerdict: func(verdict light.Verdict) { m.recordVerdict(verdict, isInWave) },
 			Dial: func(_ context.Context, _, address string) (net.Conn, error) { return dialers[address](lightMachine) },
 		})
 		m.RequireNoError(err)
-		m.t.Cleanup(node.Close)
+		if m.t.Cleanup(node.Close); isInWave {
+			m.wave.nodes = append(m.wave.nodes, node)
+		}
 		if index%(*modelLightCount/50) == 0 {
 			time.Sleep(90 * time.Millisecond)
 		}
@@ -198,7 +203,7 @@ func (m *model) startNodes() {
 	m.failing, m.startedAt = random.Perm(len(m.machines))[:len(m.machines)/m.load.failureRatio], time.Now()
 }
 
-// runPhase takes a number of blocks, "idle", "burst", or "kill", "partition" or "heal" during one block.
+// runPhase takes a number of blocks, "idle", "sleep", "wake", "burst", or "kill", "partition" or "heal" during one block.
 // A duration, such as "1s", sets the interval of the following blocks.
 func (m *model) runPhase(phase string) {
 	if interval, err := time.ParseDuration(phase); err == nil {
@@ -220,6 +225,8 @@ func (m *model) runPhase(phase string) {
 	switch phase {
 	case "idle":
 		time.Sleep(2 * m.load.interval)
+	case "sleep", "wake":
+		m.setWavePaused(phase == "sleep")
 	case "burst":
 		for range 5 {
 			m.submitBlock(phase)
@@ -263,11 +270,15 @@ func (m *model) submitBlock(label string) {
 	m.DisperseBlock(m.SignSquare(height, extended))
 }
 
-func (m *model) recordVerdict(verdict light.Verdict) {
+func (m *model) recordVerdict(verdict light.Verdict, isInWave bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if verdict.Status == light.StatusAvailable {
-		m.latencies[verdict.Height] = append(m.latencies[verdict.Height], time.Since(m.submittedAt[verdict.Height-1]))
+		latency := time.Since(m.submittedAt[verdict.Height-1])
+		if isInWave && m.wave.recordDelay(verdict.Height) {
+			latency = 0
+		}
+		m.latencies[verdict.Height] = append(m.latencies[verdict.Height], latency)
 		m.eventCounts["verdict"]++
 	}
 }
