@@ -128,7 +128,7 @@ func (s *Syncer) getFinishedCatchUp() *catchUp {
 func (c *catchUp) becomeCurrent(syncedHead uint64) (head, unsyncedHeight uint64) {
 	network, start := c.syncer.Runtime.Network, time.Now()
 	c.waitForTips(func() error {
-		if err := network.CheckStartQuorum(c.hasAnswered, c.isPeerCurrent); err != nil || time.Since(start) >= RequestTimeout {
+		if err := c.checkStartQuorum(); err != nil || time.Since(start) >= RequestTimeout {
 			return err
 		}
 		return network.CheckCount(roster.RoleRelay, len(network.Relays)/2+1, c.hasAnswered)
@@ -136,6 +136,26 @@ func (c *catchUp) becomeCurrent(syncedHead uint64) (head, unsyncedHeight uint64)
 	head, unsyncedHeight = c.fillRecentHeights(syncedHead, pageFromAll)
 	c.isCurrent.Store(c.ctx.Err() == nil)
 	return head, unsyncedHeight
+}
+
+// checkStartQuorum waits for no member that a link names as lost, once the epoch is closed. The server then
+// casts no first vote, so a header that only those members knew cannot lose its height.
+func (c *catchUp) checkStartQuorum() error {
+	runtime := c.syncer.Runtime
+	network := runtime.Network
+	err := network.CheckStartQuorum(c.hasAnswered, c.isPeerCurrent)
+	if err == nil || !runtime.Epoch.IsClosed() {
+		return err
+	}
+	chain, _ := runtime.Chain.Get()
+	mayReturn := func(node roster.NodeID) bool {
+		member, _ := network.GetMember(node)
+		return !chain.IsLost(member.IdentityKey)
+	}
+	if network.CheckStartQuorum(mayReturn, c.isPeerCurrent) == nil {
+		return err
+	}
+	return network.CheckCount(roster.RoleStorage, network.Quorum(), c.hasAnswered)
 }
 
 // checkEitherRole ends a relay's catch-up. Its vote excludes no other header, so it needs only

@@ -51,6 +51,27 @@ func TestLostThirdOfEachRoleIsReplaced(t *testing.T) {
 	})
 }
 
+func TestClosedEpochWithLostThirdsRepairsAfterARestart(t *testing.T) {
+	runTest(t, time.Hour, func(t *testing.T, c *clustertest.Cluster, blocks []clustertest.Block) {
+		root := c.Chain.Root()
+		c.Stop(slices.Concat(root.Storage[:2], root.Relays[:2])...)
+		next := c.Change(epochtest.Edit{
+			Lose: slices.Concat(root.ListNodes(roster.RoleStorage)[:2], root.ListNodes(roster.RoleRelay)[:2]),
+			Add:  []roster.Role{roster.RoleStorage, roster.RoleStorage, roster.RoleRelay, roster.RoleRelay}, LeadHeights: leadHeights,
+		})
+		c.CertifyBlocks(next.FirstHeight, next.FirstHeight)
+		c.Stop(next.ListMembers()...)
+		c.Erase(root.Storage[2])
+		c.Start(next.ListMembers()...)
+		c.WaitUntilReady(root)
+		c.WaitUntil("the shards are repaired", func() bool {
+			files, _ := filepath.Glob(filepath.Join(c.GetDirectory(root.Storage[2]), "shards", "*", "*"+blocks[0].Header.Hash().String()+"*"))
+			return len(files) == 1
+		})
+		requireRefused(t, c, root, 3)
+	})
+}
+
 func TestConflictingProposalsYieldOneLink(t *testing.T) {
 	runTest(t, time.Hour, func(t *testing.T, c *clustertest.Cluster, _ []clustertest.Block) {
 		var publications sync.WaitGroup
