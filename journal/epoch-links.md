@@ -63,6 +63,28 @@ can give it the block, so "invalid" would be a second answer. Nothing is lost: t
 - Nothing in the first plan kept an operator from publishing an epoch whose servers do not run, which no later link can repair. `publish` now asks each address for its keys.
 - The first search for links had no deadline and was not shared. With every server silent, each failed read would have dialed them all, 250 ms apart.
 
-## Open
+## A denial by retired keys
 
-Retired keys can sign a header at a height of their own epoch, and a contract or gateway accepts it. A later link could commit to the ended epoch's headers.
+A review showed that a retired storage quorum, or retired nodes that restart with empty disks, could deny the link to a gateway with an old file, which then discarded valid commitments.
+That gateway sees only its file, the commitment, and what the retired keys sign. The same view arises when nothing has changed and a batcher forges a later epoch, which must be skipped.
+
+| Option | Result |
+|---|---|
+| Always 503 for an unknown epoch | Never wrong, but one forged commitment halts every rollup's derivation for good, forced inclusion too. That needs one key, and the denial needs hundreds |
+| A trust period, as in wallets | A network file has no date, so each new gateway would wait for its operator. Within the period the attack remains |
+| A denial needs both quorums and an epoch with a block, and any other server's link refutes it (chosen) | It takes the keys that could certify a false block, and the absence of every other server of that epoch. Emptied servers have no block. A forged commitment waits for half of the relays, and up to 4 s for silent servers |
+| Each commitment after the root epoch carries an approval by every earlier set of administrators | Not built. It is the only complete fix, because no server's word counts. It adds 134 bytes per set to each commitment of 313, for good, and changes the link hash and the contract. A file without administrators would still need the denial |
+
+## Headers that retired keys certify
+
+Both quorums of an ended epoch can certify a header at one of its heights at any later time. Whoever knows *when* it first appears can refuse it:
+
+| Verifier | Its clock |
+|---|---|
+| Servers | The next epoch's first certificate closes the epoch |
+| Wallets | The trust period |
+| The inbox contract | A day after the link. A working successor starts within 1,024 heights of at most 10 s, and a batcher has 12 hours. It costs 1,000 gas per commitment |
+| A gateway | None: op-node sends no time, and derives old commitments again |
+
+A later link could commit to the ended epoch's headers, so that a gateway discards all others. That was rejected. A gateway without that link cannot tell its view from an unchanged network, so it
+serves the block if the retired servers supply it, and two gateways would derive two chains. 503 is the only answer that agrees with both, and it halts the rollup.

@@ -62,3 +62,26 @@ A deadline after the link was rejected: on a network with rare blocks it would l
 - "Most peers that answer have released the epoch" was true for one peer of one. A new producer at the old one's address gives that answer, so a node without a ledger deleted its shards of retained blocks.
   The rule now counts over a third of the storage nodes.
 - `publish` required a witness quorum of the next epoch, whose servers need a start quorum, and took a moving server's old address as proof of its new one.
+
+## Links that nobody could pull
+
+Every server pulled links, from addresses in its own file. That failed for a new member if the earlier ones stopped within its polling interval of 2 s, and for emptied servers whose file was older
+than every running member. The missing invariant: whoever has a link gives it to those that it lists. The publisher, the servers and the light nodes now offer links.
+After the loss of every disk, two transitions later, 110 light nodes restored the links and a block in 10.2 s of simulated time.
+
+The first offers had only the links. A new producer then took the root epoch for the started one, saw no block there for 10 s, and sealed the running epoch early, in 3 of 8 runs of an existing test.
+Offers now carry the start, and the members of an announced epoch notify each other of it.
+
+## The first block of an epoch
+
+With round trips of 500 ms in simulated time and a block every 2 s, a receipt took 1.25 s. The first one of an epoch waited for a poll, the seal and the reports:
+
+| First receipt of an epoch | Before | After |
+|---|---|---|
+| The producer stays: a block; a blob | 3.0; 3.1 s | 1.25; 1.25 s |
+| A new producer | 2.4 to 3.1; 3.6 to 4.2 s | The same |
+
+A producer whose own block at the last height is witnessed already knows every key, so it continues at once and seals in the background. A new producer needs the reports.
+
+A joining wallet costs the relays 48 key agreements, of which 32 are spare keys. Even with a lead of 12 that is about 0.6 core-seconds per relay within 8 s at the reference load, by calculation, so nothing was deferred.
+A local run to check it, with 3,000 wallets and 8 MiB per second, collapsed three blocks before the link at a load average of 145 and showed nothing.

@@ -8,12 +8,25 @@ file, miss no block, and never accept a block of retired keys. The sampler has a
 | Option | Result |
 |---|---|
 | One sampler whose connections, circuits and failover are exchanged at the boundary | Rejected unbuilt. Circuits of both rosters must exist during the notice, so every table would need an epoch, in the packages that decide latency |
-| One sampler per epoch, with shared connections to the relays that stay | Rejected unbuilt. It saves 12 handshakes per wallet and transition, which are 20 per second and relay over 144 s with 50,000 wallets and 192 relays, and needs streams inside the light link |
-| **One sampler per epoch, each with its own connections** | Chosen. The sampler gains an end height and about 100 lines. Package `follower` has the rest, and is a state machine like it |
+| **One sampler per epoch, with shared connections to the relays that stay** | Rejected at first, because 12 handshakes per wallet and transition seemed cheap. [Built later](#shared-connections) |
+| One sampler per epoch, each with its own connections | Built first. The sampler gains an end height and about 100 lines. Package `follower` has the rest, and is a state machine like it |
 
-The price is twice the connections from a wallet's join until 67 to 100 s after the boundary. A relay accepts 15 per subscriber of its limit, so a network whose
-relays are over 62% full refuses some dials during a transition. A retired epoch keeps 3 connections, and not 12, for the hour in which the wallet has its cells.
+A retired epoch keeps 3 connections, and not 12, for the hour in which the wallet has its cells.
 One would do for uploads, but a node closes a silent connection only once another one answers.
+
+## Shared connections
+
+The wrong guess was to count handshakes and not descriptors. With 100,000 wallets and 128 relays a relay has 9,400 connections, and had 18,750 from the joins until 100 s after the boundary,
+or 28,700 with a third down. Machines that allow 20,000 could not run a transition, and relays above 62% of their limit refused dials.
+
+| Option | Result |
+|---|---|
+| Raise the limits while two epochs run | The descriptors and the memory double anyway |
+| Join with 3 connections, and exchange the other 9 at the boundary | One of the two epochs lacks an honest connection with a probability of 1/27, and all wallets dial within one block |
+| A session per epoch inside the light link (chosen) | No dial to a relay that stays, and 1 byte per message. Neither the sampler nor the relay's frontend changed. A relay that stays has at most about a sixth more connections, which is computed |
+
+A session that is alone reads the socket on its caller's goroutine, so the steady state has no further goroutine. The first version had a `sync.Cond` and a table of epochs per
+connection, and an idle end retained 2,682 bytes against the limit of 2,560. A channel that exists only while somebody waits, and a count of sessions, brought it below.
 
 ## How a link travels
 
@@ -28,13 +41,16 @@ The first version downloaded up to 16 links and then verified them, which let on
 
 At a uniform time within three quarters of the notice, counted at the network's highest block rate. With 30 wallets and a notice of 96 heights, no 8 heights
 see half of the dials (`TestNodesJoinTheNextEpochThroughoutItsNotice`). It joins as on a network without blocks, with full spans. Short first circuits, as in a normal join,
-would all end at the same height and make every wallet renew all 8 classes together. Full spans let an entry and an exit that collude match the first
-circuits by their timing, for up to 32 heights, as after a failover. `linkability-roster-change` tests one relay in each epoch.
+would all end at the same height and make every wallet renew all 8 classes together. `linkability-roster-change` tests one relay in each epoch.
 
 **The first block of an epoch took 250 to 330 ms to leave the entries, against 33 to 71 ms for the block before** (12 storage nodes, 18 relays, 400 wallets, 64 KiB, three transitions).
 The hops showed the cause: a new epoch's relays had head 0, so middles took every circuit for a distant renewal and held it until the first header. All wallets' circuits then reached the exits inside
 that block, which at the reference load is 400,000 key agreements. Relays now count from the epoch's first height. The p99 of the three first blocks became 66, 50 and 60 ms, against 157, 90 and 59 ms for
 the blocks before them. Holding them would have mixed all first circuits in one batch, but it made the transition's worst block depend on the number of wallets.
+
+Forwarding them at once let a colluding entry and exit match them by their timing. Middles now forward them once per 12 block intervals, which is six batches in the default notice,
+and the last one leaves at least 12 heights before the epoch. With 100,000 wallets and 128 relays a batch has about 8 circuits per middle and exit, as many as a batch of renewals.
+That is computed: no guesser with two relays was run across a transition. The same change found that the first header of a linked epoch released no held circuit, because the limit counted from head 0.
 
 ## The trust period
 
