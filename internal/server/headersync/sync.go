@@ -1,6 +1,7 @@
 package headersync
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -29,6 +30,8 @@ const (
 	pagePeersPerRole = 3
 	// maxPendingPageCount pages cover three round trips of 250 ms at the rate at which two cores verify them.
 	maxPendingPageCount = 12
+	// A height with one of decidedFlags needs no further record.
+	decidedFlags = ledger.FlagCertified | ledger.FlagRejected
 )
 
 // pageMode selects how syncPage asks peers.
@@ -123,7 +126,7 @@ func (s *Syncer) fillGaps(ctx context.Context, lastHeight uint64, fill gapFill) 
 
 // fillPage repeats syncPage until it succeeds or ctx ends, unless the ledger had every certificate of page at fill.syncedHead.
 func (s *Syncer) fillPage(ctx context.Context, page dispersalproto.HeightRange, fill gapFill) (previousHeight uint64) {
-	if page.Last+header.HeightWindow < fill.syncedHead && s.hasEveryHeight(page, ledger.FlagCertified|ledger.FlagRejected) {
+	if page.Last+header.HeightWindow < fill.syncedHead && s.findGap(page, decidedFlags).Last == 0 {
 		return page.First - 1
 	}
 	for previousHeight = page.Last; previousHeight >= page.Last && ctx.Err() == nil; {
@@ -153,13 +156,18 @@ func (s *Syncer) getPage(lastHeight uint64) dispersalproto.HeightRange {
 	return dispersalproto.HeightRange{First: max(s.getSyncFloor(), lastHeight-min(lastHeight, PageHeightCount)) + 1, Last: lastHeight}
 }
 
-// hasEveryHeight reports whether each height of page has a record with one of flags.
-func (s *Syncer) hasEveryHeight(page dispersalproto.HeightRange, flags ledger.Flags) bool {
-	summaries := slices.DeleteFunc(s.Ledger.ListSummaries(page.First, page.Last, dispersalproto.MaxInventoryCount), func(summary ledger.Summary) bool {
-		return !summary.Flags.Has(flags)
-	})
-	heights := slices.CompactFunc(summaries, func(left, right ledger.Summary) bool { return left.Height == right.Height })
-	return page.First+uint64(len(heights)) > page.Last
+// findGap returns the smallest range with every height of page that has no record with one of flags. Its Last is 0 if there is none.
+func (s *Syncer) findGap(page dispersalproto.HeightRange, flags ledger.Flags) (gap dispersalproto.HeightRange) {
+	isPresent := map[uint64]bool{}
+	for _, summary := range s.Ledger.ListSummaries(page.First, page.Last, dispersalproto.MaxInventoryCount) {
+		isPresent[summary.Height] = isPresent[summary.Height] || summary.Flags.Has(flags)
+	}
+	for height := page.First; height <= page.Last; height++ {
+		if !isPresent[height] {
+			gap = dispersalproto.HeightRange{First: cmp.Or(gap.First, height), Last: height}
+		}
+	}
+	return gap
 }
 
 // checkHistoryQuorum accepts the servers on whose word an old height counts as skipped.
@@ -185,14 +193,13 @@ func (s *Syncer) syncPage(ctx context.Context, page dispersalproto.HeightRange, 
 	previousHeight, finished, lock := s.Ledger.FindHeightBelow(page.First), make(chan struct{}, 1), newMergeLock(RequestTimeout)
 	asked, answered := roster.NodeSet{}, roster.NodeSet{}
 	// Peers that are catching up themselves have a page before they have the next one.
-	isContiguous := func() bool {
-		return max(previousHeight, s.getSyncFloor()) >= page.First-1 && s.hasEveryHeight(page, ledger.FlagHeader)
-	}
-	askPeer := func(peer roster.NodeID) {
+	hasPrevious := func() bool { return max(previousHeight, s.getSyncFloor()) >= page.First-1 }
+	isContiguous := func() bool { return hasPrevious() && s.findGap(page, ledger.FlagHeader).Last == 0 }
+	askPeer := func(peer roster.NodeID, heights dispersalproto.HeightRange) {
 		asked[peer] = true
 		requests.Go(func() {
 			defer timing.SendSignal(finished)
-			inventory, isMerged := s.syncWithPeer(ctx, peer, page, isPeriodic, lock)
+			inventory, isMerged := s.syncWithPeer(ctx, peer, heights, isPeriodic, lock)
 			if !isMerged {
 				return
 			}
@@ -205,15 +212,20 @@ func (s *Syncer) syncPage(ctx context.Context, page dispersalproto.HeightRange, 
 		})
 	}
 	for _, peer := range s.Peers.SampleAlternating(pagePeersPerRole) {
-		askPeer(peer)
+		askPeer(peer, page)
 		if !timing.WaitForSignalOrTimeout(ctx, finished, syncHedgeDelay+s.getInventoryDelay(peer, isPeriodic)) {
 			break
 		}
 	}
 	requests.Wait()
 	if mode >= pageFromAll && !isContiguous() {
+		// A whole page from each of hundreds of peers would cost megabytes for every unused height.
+		gap := s.findGap(page, decidedFlags)
+		if !hasPrevious() || gap.Last == 0 {
+			gap = dispersalproto.HeightRange{First: page.First, Last: max(gap.Last, page.First)}
+		}
 		for _, peer := range slices.DeleteFunc(s.Peers.ListConnected(), asked.Has) {
-			askPeer(peer)
+			askPeer(peer, gap)
 		}
 		requests.Wait()
 	}
