@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/altda"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/archiver"
@@ -71,6 +74,9 @@ func Run(ctx context.Context, config service.Config, options Options) error {
 		return err
 	}
 
+	if os.Getenv("GOMEMLIMIT") == "" { // The heap is mostly block data, which the default GOGC would match with garbage.
+		debug.SetMemoryLimit(budget.RuntimeLimit + int64(max(options.CacheBytes-DefaultCacheBytes, 0)))
+	}
 	var group sync.WaitGroup
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
