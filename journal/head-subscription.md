@@ -38,3 +38,5 @@ The followers shared one process of 6 cores, and each verified every certificate
 
 Reading a block still contacts many servers, so hundreds of direct readers of blocks still exceed the links. Each HTTP reader of a cached block counts with its whole length against the gateway's 256 MiB of replies.
 Reads have no bounded share of a server's link.
+
+[readers.md](readers.md) addresses all three.
