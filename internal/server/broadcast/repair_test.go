@@ -100,3 +100,18 @@ func TestRowsInTransitAreSentAgainOnlyByALateRetryAndWithinItsBudget(t *testing.
 		}
 	})
 }
+
+func TestReportsOfFewRowsCountAfterTheQuorumOfLinksWasLost(t *testing.T) {
+	runFixture(t, 6, 6, func(t *testing.T, f *fixture) {
+		signed := f.disperseBlock(1, f.extendBlock(512<<10), 0)
+		for _, isConnected := range []bool{false, true} {
+			for _, node := range f.peers.Storage {
+				f.disconnected[node] = !isConnected
+				f.handleLinkChange(node, isConnected)
+			}
+		}
+		if rowCount := f.reportStall(signed, new(dispersalproto.RowSet), slices.Repeat(f.peers.Storage, 2)...)[1]; rowCount < 64 {
+			t.Errorf("%d rows were sent again, expected at least 64", rowCount)
+		}
+	})
+}

@@ -83,11 +83,13 @@ type testNode struct {
 	stop func()
 	// ignoresFraudNotices makes the node request no fraud proof, while its links stay up.
 	ignoresFraudNotices atomic.Bool
+	// ignoresRows makes the node forward nothing, while it answers echo requests.
+	ignoresRows atomic.Bool
 	// By header hash: the arguments of OnBlock, OnFraud and OnUnavailable.
 	blocks, proofs, unavailable sync.Map
 }
 
-// filteredMesh implements testNode.ignoresFraudNotices.
+// filteredMesh implements testNode.ignoresFraudNotices and ignoresRows.
 type filteredMesh struct {
 	service.ManagedMesh
 	node *testNode
@@ -95,7 +97,7 @@ type filteredMesh struct {
 
 func (m filteredMesh) Handle(kind transport.Kind, maxSize int, handler transport.MessageHandler) {
 	m.ManagedMesh.Handle(kind, maxSize, func(from roster.NodeID, payload []byte) error {
-		if kind == dispersalproto.KindFraudNotice && m.node.ignoresFraudNotices.Load() {
+		if kind == dispersalproto.KindFraudNotice && m.node.ignoresFraudNotices.Load() || kind == dispersalproto.KindRows && m.node.ignoresRows.Load() {
 			return nil
 		}
 		return handler(from, payload)

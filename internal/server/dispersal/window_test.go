@@ -168,3 +168,26 @@ func TestPausedThirdDelaysAStreamOfBlocksOnlyOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestLaterBlocksDoNotPostponeTheRepairOfRowsThatAThirdWithholds(t *testing.T) {
+	const delay, interval, blockCount = 100 * time.Millisecond, 100 * time.Millisecond, 20
+	runCluster(t, 12, func(_ *testing.T, c *cluster) {
+		c.hub.SetConditions(transporttest.Conditions{Delay: delay})
+		c.commitBlock(1, 64<<10)
+		withholding, _ := c.excludeNodes(4)
+		for _, n := range withholding {
+			n.ignoresRows.Store(true)
+		}
+		blocks := make([]testBlock, blockCount)
+		for index := range blocks {
+			blocks[index] = c.newBlock(uint64(index+2), 64<<10)
+		}
+		go func() {
+			for index := 0; index < blockCount && timing.Sleep(c.t.Context(), min(time.Duration(index), 1)*interval); index++ {
+				c.sender.Disperse(blocks[index].header, blocks[index].extended, 0)
+			}
+		}()
+		// Two hops, one stall timeout and three hops of repair.
+		c.waitForNodes("verified", 7*delay, blocks[0].isVerifiedBy)
+	})
+}
