@@ -59,3 +59,24 @@ a row when it is first sampled, which storage nodes never do. Released buffers g
 
 Rebuilding from 120,000 proven cells took 635 ms, much of it rehashing the same upper path nodes. Looking up the parent of two nodes
 that are already opened gives 370 ms (three alternating runs; slowest 770 and 423 ms).
+
+## Blocks of 32 MiB
+
+A server took 117 ms for 32 MiB on a busy machine, from the first 256 of a broadcast's 320 rows. Hashing was 28% and the FFT 33%, but 26% was the multiplication that
+gathers and scatters the column strips. It read 512 bytes from each row, 128 KiB apart, so every element was a cache miss and another page.
+
+Median CPU time of 21 interleaved runs in one process, in ms:
+
+| Strip | Prefetch | 32 MiB, AVX-512 | 8 MiB | 32 MiB, AVX2 | 8 MiB |
+|---|---|---|---|---|---|
+| 512 B | No | 117 | 34.2 | 142 | 44.7 |
+| 512 B | 8 rows ahead | 102 | 29.5 | 142 | 42.4 |
+| 1 KiB | No | 118 | 31.5 | 137 | 44.0 |
+| 2 KiB | No | 98 | 29.9 | 131 | 42.3 |
+| **2 KiB** | **2 rows ahead** | **90** | **28.3** | **129** | **40.7** |
+| 4 KiB | No | 90 | 29.2 | 132 | 41.6 |
+
+Strips of 4 KiB would leave an 8 MiB block only 8 tasks, and overflow smaller L2 caches. Huge pages gave another 8% with the chosen row, in a separate process, which is below
+the 20% that [runtime tuning](runtime-tuning.md) must gain. The 2.6 million compressions alone take 16 ms with AVX-512 and 55 ms with AVX2.
+
+Not tried: skipping the transforms of the 192 parity rows that a broadcast never has, about 4 ms; a radix of 4 for AVX2, which lacks the registers.

@@ -31,17 +31,20 @@ func runDecoderBenchmark(b *testing.B, commitment Commitment, addInput func(*Dec
 	}
 }
 
-// BenchmarkVerifyBlock measures what each server does for an 8 MiB block.
+// BenchmarkVerifyBlock measures what each server does for a block. A broadcast has a quarter more rows than K, of which the first K to arrive count.
 func BenchmarkVerifyBlock(b *testing.B) {
-	s := extendBlock(b, newBlock(referenceBlockLength))
-	g := s.Geometry()
-	run := func(name string, rows []int) {
-		b.Run(name, func(b *testing.B) {
-			runDecoderBenchmark(b, s.Commitment(), func(decoder *Decoder) { addRows(b, decoder, s, rows) })
-		})
+	for _, length := range []int{referenceBlockLength, MaxBlockLength} {
+		s := extendBlock(b, newBlock(length))
+		g := s.Geometry()
+		run := func(name string, rows []int) {
+			b.Run(fmt.Sprintf("%dMiB/%s", length>>20, name), func(b *testing.B) {
+				runDecoderBenchmark(b, s.Commitment(), func(decoder *Decoder) { addRows(b, decoder, s, rows) })
+			})
+		}
+		run("systematic", listRange(0, g.K))
+		run("broadcast", newRandom(1).Perm(g.K * 5 / 4)[:g.K])
+		run("random", newRandom(1).Perm(g.Width())[:g.K])
 	}
-	run("systematic", listRange(0, g.K))
-	run("random", newRandom(1).Perm(g.Width())[:g.K])
 }
 
 func BenchmarkDecodeScatteredCells(b *testing.B) {

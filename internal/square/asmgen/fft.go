@@ -21,6 +21,14 @@ func generateFFTKernels() {
 	generateButterflyKernel(avx2, "interpolateRadix2AVX2", 2, true)
 	generateMultiplyKernel(avx2, "multiplyAVX2")
 	generateDerivativeKernel(avx2, "addDerivativeAVX2")
+	generatePrefetchKernel("prefetchLines")
+}
+
+func generatePrefetchKernel(name string) {
+	beginFunction(name, "func(data *byte, size int)", name+" starts to load size bytes into the cache.")
+	data := loadParameter("data")
+	emitVectorLoop("line", loadParameter("size"), []reg.Register{data}, func() { asm.PREFETCHT1(operand.Mem{Base: data}) })
+	asm.RET()
 }
 
 // butterfly combines the values at two indices.

@@ -111,7 +111,7 @@ func (p *Pattern) StripSize() int {
 	if prefersLibrary(p.k) {
 		return 1024
 	}
-	return 512
+	return 2048 // Half of a page per row. The work of one strip then takes 1 MiB. See journal/square-kernels.md.
 }
 
 // Repair writes the absent elements of the codeword that the first k present

@@ -38,12 +38,14 @@ func (p *Pattern) repairHalf(elements Codeword, firstSource, sourceCoset, target
 	defer scratch.Release()
 	work := newContiguousElements(scratch.Bytes, elements.Size)
 	for offset := range p.k {
+		p.prefetchAfter(elements, firstSource+offset, true)
 		copy(work.get(offset), elements.get(firstSource+offset))
 	}
 	p.kernels.interpolate(work.Data, work.Data, work.Size, sourceCoset)
 	p.kernels.evaluate(work.Data, work.Size, targetCoset)
 	for offset := range p.k {
-		if index := p.k - firstSource + offset; !p.present[index] {
+		index := p.k - firstSource + offset
+		if p.prefetchAfter(elements, index, false); !p.present[index] {
 			copy(elements.get(index), work.get(offset))
 		}
 	}
@@ -61,6 +63,7 @@ func (p *Pattern) repairErasures(elements Codeword) bool {
 		p.kernels.multiply(destination, source, multipliers.get(index))
 	}
 	for index := range p.present {
+		p.prefetchAfter(elements, index, true)
 		if point := index ^ p.k; p.isSource(index) {
 			multiplyByFactor(work.get(point), elements.get(index), index)
 		} else {
@@ -71,7 +74,7 @@ func (p *Pattern) repairErasures(elements Codeword) bool {
 	p.kernels.addDerivative(work.Data, work.Size)
 	p.kernels.evaluate(work.Data, work.Size, 0)
 	for index, present := range p.present {
-		if p.isSource(index) {
+		if p.prefetchAfter(elements, index, false); p.isSource(index) {
 			continue
 		}
 		value, destination := work.get(index^p.k), elements.get(index)
@@ -81,6 +84,15 @@ func (p *Pattern) repairErasures(elements Codeword) bool {
 		multiplyByFactor(destination, value, index)
 	}
 	return p.matchesSurplus(elements, func(index int) []byte { return work.get(index ^ p.k) })
+}
+
+// prefetchAfter requests the element that a pass over the sources, or over the other elements, reaches soon after index.
+// A strip has one element in each row, so the processor cannot predict the next one.
+func (p *Pattern) prefetchAfter(elements Codeword, index int, isSource bool) {
+	const distance = 2
+	if index += distance; index < len(p.present) && p.isSource(index) == isSource {
+		p.kernels.prefetch(elements.get(index))
+	}
 }
 
 // convolutionPool keeps the 16 KiB of computeFactors off the stack, which would stay that large.

@@ -66,3 +66,8 @@ func multiplyAVX2(output *byte, input *byte, size int, factor *byte)
 //
 //go:noescape
 func addDerivativeAVX2(coefficients *byte, size int, count int)
+
+// prefetchLines starts to load size bytes into the cache.
+//
+//go:noescape
+func prefetchLines(data *byte, size int)

@@ -1009,3 +1009,16 @@ vector:
 	JNE     coefficient
 	VZEROUPPER
 	RET
+
+// func prefetchLines(data *byte, size int)
+// Requires: MMX+
+TEXT ·prefetchLines(SB), $0-16
+	MOVQ data+0(FP), AX
+	MOVQ size+8(FP), CX
+
+line:
+	PREFETCHT1 (AX)
+	ADDQ       $0x40, AX
+	SUBQ       $0x40, CX
+	JNZ        line
+	RET

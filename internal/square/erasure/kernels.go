@@ -17,6 +17,8 @@ type kernelSet interface {
 	appendMultiplier(dst []byte, factor uint16) []byte
 	// multiply sets destination, which may be source, to multiplier*source.
 	multiply(destination, source, multiplier []byte)
+	// prefetch may start to load element into the cache.
+	prefetch(element []byte)
 }
 
 // listKernels returns the kernel sets that the processor runs, fastest first.

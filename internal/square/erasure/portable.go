@@ -55,3 +55,5 @@ func (portableKernels) addDerivative(coefficients []byte, size int) {
 }
 
 func addSymbols(destination, source []byte) { subtle.XORBytes(destination, destination, source) }
+
+func (portableKernels) prefetch([]byte) {}

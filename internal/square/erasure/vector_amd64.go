@@ -110,6 +110,8 @@ func (k *vectorKernels) multiply(destination, source, multiplier []byte) {
 	k.multiplyVectors(&destination[:len(source)][0], &source[0], len(source), &multiplier[0])
 }
 
+func (*vectorKernels) prefetch(element []byte) { prefetchLines(&element[0], len(element)) }
+
 func (*vectorKernels) addDerivative(coefficients []byte, size int) {
 	addDerivativeAVX2(&coefficients[0], size, len(coefficients)/size)
 }
