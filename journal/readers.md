@@ -59,6 +59,7 @@ Processes on 32 shared cores at load averages of 70 to 200. One run each, so tru
 | ... bytes from servers per byte of blocks | 1.11 | 1.01 |
 | 1,500 followers at one gateway, 2 MiB every 2 s | | 818, 1,509 ms. They shared one process |
 | 500 direct followers of 24 storage nodes: handshakes in the first 12 s, and in the next 24 s | 14,907, 21,577 | 8,479, 1,568 |
+| 32 readers that flood one of 6 storage nodes during 32 MiB every 2 s | 256 MiB/s | 44 MiB/s, and no failed read |
 | 100 small old blocks through a gateway: duration, and its CPU time | 3.1, 7.6 s | 0.58, 0.57 s |
 | Verifying a list of 11 MiB, three runs on one core | 12.5 to 14.9 ms, 24 MB allocated | 4.4 to 4.9 ms, 1.1 MB |
 | An archiving gateway with 16 followers, 48 s at 16 MiB/s: download, and CPU time | 1,564 MiB, 27 s | 786 MiB, 19 s |
