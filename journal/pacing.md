@@ -27,13 +27,13 @@ The third row is the gain of pacing by itself. In the last row the pacer settled
 | A rate from queueing delay, measured by the application | It needs each link's base round trip, and busy CPUs at either end look like a queue. It would throttle overloaded machines on lossless networks. Not built |
 | A rate from the kernel's loss counters (chosen) | It does nothing on a network without losses. It is blind to a deep queue, and exists only on Linux |
 
-The controller decreases by 15% above 1% of loss, and increases slowly near the rate of the last loss. Its model (`pacer_test.go`) has a queue of 80 ms, and bursts of 64 MiB:
+Above 1% of loss the controller falls to 0.85 of the last rate without losses, and then increases slowly. Its model (`pacer_test.go`) has a queue of 80 ms, and bursts of 64 MiB:
 
 | | Until a burst is acknowledged | Packets dropped |
 |---|---|---|
 | The limit: 537 ms and the longest round trip | 777 ms | |
 | Unpaced | 952 ms | 63% |
-| Paced, mean of 40 bursts | 792 to 798 ms | 0.2% |
+| Paced, mean of 40 bursts | 789 to 795 ms | 0.1 to 0.2% |
 
 ## What failed
 
@@ -41,13 +41,14 @@ The controller decreases by 15% above 1% of loss, and increases slowly near the 
   spread out, gave a first rate of only 0.75 of the link. With mostly far peers the pacer now begins at 1 Gbit/s. On a wide-area link of
   10 Gbit/s the first nine large blocks are therefore slower than they could be, though no slower than the design's.
 - **Accelerating the increase after a first loss** overshot by 30%, and lost 1.5% in one run of the model in three. It accelerates only before any loss.
+- **Decreasing from the rate that lost packets** can leave it too high after a large increase. The controller first undoes that increase.
 - **A threshold of 2%** left three bursts in a row with losses, each 230 ms late.
 - **Reserving one write at a time.** A row of 128 KiB exceeded the write by its header, and that rest would have waited for the turns of all other links. A link reserves whole frames, and a write holds 160 KiB.
 
 ## Malicious peers
 
-A peer can feign losses on its own links. Nothing decreases until more than a third of the links of one role have lost packets in the same second.
-After such a congestion, a third of the members can hold the rate at three quarters of the highest delivery rate, but no lower.
+A peer can feign losses on its own links. Until more than a third of the links of one role have lost packets in the same second, that neither starts a limit nor lowers one below 1 Gbit/s.
+After such a congestion, the members can hold the rate at three quarters of the highest delivery rate, but no lower.
 
 ## What remains
 

@@ -40,44 +40,55 @@ type controller struct {
 	// rate is in bytes per second. 0 means unlimited.
 	rate     float64
 	peakRate float64
-	// congestedRate is the rate at which the latest congestion began, or 0. clearCount rounds have tested the rate since it ended.
+	// previousRate is the rate before the latest increase.
+	previousRate float64
+	// congestedRate is the last rate without losses before the latest congestion, or 0. clearCount rounds have tested the rate since.
 	congestedRate float64
 	clearCount    int
-	// hadCongestion is set by the first widespread one. Until then, losses on a few links change nothing.
-	hadCongestion bool
+	// Until the first widespread loss, others do not lower the rate below wideAreaRate.
+	hadWidespreadLoss bool
 }
 
 func (c *controller) addRound(r round) {
 	c.peakRate = max(c.peakRate, r.deliveryRate)
 	isCongested := r.ackedBytes >= minRoundSize && float64(r.lostPackets) > maxLossFraction*float64(r.sentPackets)
+	isUntested := c.previousRate == 0 && !c.hadWidespreadLoss
+	c.hadWidespreadLoss = c.hadWidespreadLoss || isCongested && r.isLossWidespread
 	switch {
-	case isCongested && r.isLossWidespread && !c.hadCongestion && (c.rate == 0 || c.rate > 2*c.peakRate):
-		c.rate, c.clearCount, c.hadCongestion = c.peakRate, 0, true
-	case isCongested && (r.isLossWidespread || c.hadCongestion):
+	case isCongested && r.isLossWidespread && isUntested && (c.rate == 0 || c.rate > 2*c.peakRate):
+		c.rate, c.congestedRate = c.peakRate, 0
+	case isCongested && c.rate > 0:
 		c.decreaseRate(r.isLossWidespread)
 	case r.waitDuration >= minWaitDuration:
 		c.clearCount++
-		c.rate *= c.getIncreaseFactor()
+		c.previousRate, c.rate = c.rate, c.rate*c.getIncreaseFactor()
 	}
 }
 
 func (c *controller) decreaseRate(isLossWidespread bool) {
+	if c.clearCount > 0 {
+		c.rate = c.previousRate
+	}
 	if c.clearCount > 0 || c.congestedRate == 0 {
 		c.congestedRate = c.rate
 	}
 	if isLossWidespread {
 		c.peakRate *= peakDecayFactor
 	}
-	c.rate, c.clearCount, c.hadCongestion = max(c.rate*decreaseFactor, min(c.rate, minRateFraction*c.peakRate)), 0, true
+	minRate := minRateFraction * c.peakRate
+	if !c.hadWidespreadLoss {
+		minRate = max(minRate, wideAreaRate)
+	}
+	c.rate, c.clearCount = max(c.rate*decreaseFactor, min(c.rate, minRate)), 0
 }
 
 // getIncreaseFactor is small near congestedRate.
 func (c *controller) getIncreaseFactor() float64 {
 	switch {
-	case !c.hadCongestion:
-		return 1 + (increaseFactor-1)*float64(max(1, c.clearCount+1-slowIncreaseCount))
-	case c.congestedRate == 0:
+	case c.congestedRate == 0 && c.hadWidespreadLoss:
 		return increaseFactor
+	case c.congestedRate == 0:
+		return 1 + (increaseFactor-1)*float64(max(1, c.clearCount+1-slowIncreaseCount))
 	}
 	return min(increaseFactor, max(c.congestedRate*decreaseFactor/c.rate, 1+probeStep*float64(c.clearCount)))
 }

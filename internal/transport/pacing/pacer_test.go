@@ -176,3 +176,16 @@ func TestFeignedLossesLeaveMostOfTheRate(t *testing.T) {
 		}
 	})
 }
+
+func TestFeignedLossesDoNotLowerTheFirstRateAmongFarPeers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBottleneck(gigabit)
+		for index := range b.counters {
+			b.counters[index].MinRoundTrip = getRoundTrip(index)
+		}
+		b.feigningCount = linkCount / 3
+		if b.sendBursts(10); b.GetRate() != wideAreaRate {
+			t.Errorf("rate is %.0f, expected %.0f", b.GetRate(), wideAreaRate)
+		}
+	})
+}
