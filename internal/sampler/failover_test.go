@@ -142,22 +142,42 @@ func TestRetriesOfAWithheldCertifiedBlockBackOffAndDelayNoOther(t *testing.T) {
 	}
 }
 
+// Hints affect only new paths, so the node checks them before the next one, whether or not it loses a circuit.
 func TestUnanimousHintsAreBelievedForHalfOfTheRoster(t *testing.T) {
-	s := newSimulation(t, 21)
-	// The node stays only once every connection has sent such hints.
-	entries := map[int]bool{}
-	for range s.connections.TargetCount {
-		s.advanceClock(time.Second)
-		entries[s.getEntryIndex()] = true
-		s.deliverMessage(s.getEntryIndex(), &lightproto.Hints{Incarnations: make([]onion.Incarnation, 21)})
-		s.loseCircuits(func(c testCircuit) bool { return c.Class == 0 }) // The node checks hints when it needs a path.
-		s.settleEvents()
-	}
-	if len(entries) != s.connections.TargetCount {
-		t.Errorf("the node tried %d entries, expected %d", len(entries), s.connections.TargetCount)
-	}
-	if downCount := step.CountElements(s.connections.RelayRanks, s.failover.IsDown); downCount != 10 {
-		t.Errorf("the node avoids %d relays, expected 10", downCount)
+	const relayCount = 21
+	for name, requirePath := range map[string]func(s *simulation){
+		"lost circuit": func(s *simulation) {
+			s.loseCircuits(func(c testCircuit) bool { return c.Class == 0 })
+			s.settleEvents()
+		},
+		"renewal": func(s *simulation) {
+			for entryIndex := s.getEntryIndex(); s.getEntryIndex() == entryIndex && len(s.opened) == 0; s.advanceClock(time.Second) {
+				s.requireStatus(s.publishBlock(s.newBlock(s.getNextHeight())), StatusAvailable)
+			}
+		},
+	} {
+		s := newSimulation(t, relayCount)
+		// The node stays only once every connection has sent such hints.
+		entries := map[int]bool{}
+		for range s.connections.TargetCount {
+			s.advanceClock(time.Second)
+			entryIndex := s.getEntryIndex()
+			entries[entryIndex], s.opened = true, nil
+			s.deliverMessage(entryIndex, &lightproto.Hints{Incarnations: make([]onion.Incarnation, relayCount)})
+			if downCount := step.CountElements(s.connections.RelayRanks, s.failover.IsDown); downCount > relayCount/3 {
+				t.Errorf("the node avoids %d relays before it has checked the hints, expected at most a third", downCount)
+			}
+			requirePath(s)
+			if len(entries) < s.connections.TargetCount && slices.ContainsFunc(s.opened, func(c testCircuit) bool { return c.Entry == entryIndex }) {
+				t.Errorf("%s: a circuit follows the hints of entry %d, although a standby contradicts them", name, entryIndex)
+			}
+		}
+		if len(entries) != s.connections.TargetCount {
+			t.Errorf("%s: the node tried %d entries, expected %d", name, len(entries), s.connections.TargetCount)
+		}
+		if downCount := step.CountElements(s.connections.RelayRanks, s.failover.IsDown); downCount != 10 {
+			t.Errorf("%s: the node avoids %d relays, expected 10", name, downCount)
+		}
 	}
 }
 
