@@ -139,7 +139,7 @@ func (r *Relay) createCircuitParts(links *peers.Links, records *catalog.Catalog,
 	links.RegisterGauge("dasnet_relay_old_heights_queued", "Old blocks with queued sample requests.", r.history.CountQueuedBlocks)
 	r.hops = circuit.NewHops(&circuit.Config{
 		Links: links, Limits: limits.Limits, Monitor: r.monitor, History: r.history, Catalog: records,
-		IsRetained: r.replica.IsRetainedByNetwork, UseSquare: r.replica.UseSquare,
+		IsRetained: r.replica.IsRetainedByNetwork, UseSquare: r.replica.UseSquare, SetUnsampledBytes: r.replica.SetUnsampledBytes,
 		SetDelivered: func(height uint64) { r.frontend.SetDelivered(height) },
 		RecentShare:  newCircuits, OldShare: catchUp, SpareKeyShare: newShrinkingShare(spareKeyShare),
 	})

@@ -16,6 +16,9 @@ func (r *Replica) UseSquare(hash header.Hash, use func(*square.Square)) bool {
 	return r.cache.UseSquare(hash, use)
 }
 
+// SetUnsampledBytes is download.Table.SetUnsampledBytes.
+func (r *Replica) SetUnsampledBytes(size int) { r.downloads.SetUnsampledBytes(size) }
+
 // GetRecentBlock is blockcache.Cache.GetRecentBlock.
 func (r *Replica) GetRecentBlock(hash header.Hash, sampleCount int) (blockcache.RecentBlock, bool) {
 	return r.cache.GetRecentBlock(hash, sampleCount)

@@ -3,6 +3,7 @@ package download
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
@@ -13,6 +14,15 @@ import (
 type relayCredit struct {
 	mutex       sync.Mutex
 	isWithdrawn [roster.MaxProducerCount]bool
+	// unsampledBytes counts the certified blocks whose download has ended, but whose samples are still queued.
+	unsampledBytes atomic.Int64
+}
+
+// SetUnsampledBytes counts the padded length of certified blocks toward the backlog, although Events.OnBlock has returned.
+func (t *Table) SetUnsampledBytes(size int) {
+	if t.credit.unsampledBytes.Swap(int64(size)) != int64(size) {
+		t.UpdateCredit()
+	}
 }
 
 // UpdateCredit tells the producers when a relay's backlog crosses half of the window. Call it after each new
@@ -39,7 +49,7 @@ func (t *Table) hasCredit() bool {
 		p := d.getProgress()
 		return p.isPulling() || p.state == stateQueued || d.origin != originRecord
 	})
-	backlogBytes := 0
+	backlogBytes := int(t.credit.unsampledBytes.Load())
 	for _, d := range downloads {
 		if record, _ := t.Ledger.Get(d.hash); record.Certificate != nil {
 			backlogBytes += d.geometry.QuadrantSize()

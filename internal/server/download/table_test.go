@@ -306,3 +306,17 @@ func TestEvictedBlockThatWaitsForTokensKeepsItsRowsUntilItIsDecoded(t *testing.T
 		}
 	})
 }
+
+func TestUnsampledBlocksWithdrawARelaysCredit(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		time.Sleep(time.Second)
+		limit := f.decoders.account.GetSize() / 2
+		for _, size := range []int{limit, limit + 1, 2 * limit, 0} {
+			f.SetUnsampledBytes(size)
+			time.Sleep(time.Second)
+		}
+		if count := len(f.credits); count != 2 || <-f.credits || !<-f.credits {
+			t.Errorf("%d credit messages, expected a withdrawal and then a return", count)
+		}
+	})
+}

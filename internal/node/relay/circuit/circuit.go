@@ -51,8 +51,9 @@ type Config struct {
 	Catalog *catalog.Catalog
 	// IsRetained reports whether a block is within the network's retention.
 	IsRetained func(ledger.Record) bool
-	// UseSquare is as in dispersal.Replica.
-	UseSquare func(header.Hash, func(*square.Square)) bool
+	// UseSquare and SetUnsampledBytes are as in dispersal.Replica.
+	UseSquare         func(header.Hash, func(*square.Square)) bool
+	SetUnsampledBytes func(size int)
 	// SetDelivered receives the height up to which every reply on a settled circuit has arrived or ended.
 	SetDelivered func(height uint64)
 	// These bound the decryption of requests that cover a recent height, of other requests, and of spare keys.
@@ -100,7 +101,7 @@ func (h *Hops) HandleRecord(record ledger.Record) {
 func (h *Hops) PushBlock(verified header.Header, cells *square.Square) {
 	key, geometry := newBlockKey(verified), cells.Geometry()
 	h.exit.window.pushBlock(&slot{
-		blockKey: key, cells: cells, size: h.exit.countCircuits() * key.exitReplySize, squareSize: 2 * geometry.PlaneSize(),
+		blockKey: key, cells: cells, size: h.exit.countCircuits() * key.exitReplySize, squareSize: 2 * geometry.PlaneSize(), paddedLength: geometry.QuadrantSize(),
 	})
 }
 

@@ -30,7 +30,9 @@ type window struct {
 	getProgress    func(blockKey) (isCertified, hasArrived bool)
 	stretchTimeout func(timeout, limit time.Duration) time.Duration
 	pushRound      func([]*slot)
-	hasChanged     chan struct{}
+	// setUnsampledBytes makes the producer wait before the cache evicts a block that has yet to be pushed.
+	setUnsampledBytes func(size int)
+	hasChanged        chan struct{}
 
 	mutex             sync.Mutex
 	inFlight, waiting []*slot
@@ -40,7 +42,7 @@ type window struct {
 type slot struct {
 	blockKey
 	// size counts the bytes of the block's replies, and squareSize those of its cells.
-	size, squareSize int
+	size, squareSize, paddedLength int
 	// cells is valid until isPushed is closed. It is nil if the round must extend the block again.
 	cells       *square.Square
 	isPushed    chan struct{}
@@ -73,7 +75,8 @@ func (w *window) pushBlock(added *slot) {
 
 func (w *window) run(ctx context.Context) {
 	for timing.WaitForSignal(ctx, w.hasChanged) {
-		if round := w.takeRound(); len(round) > 0 {
+		round := w.takeRound()
+		if w.setUnsampledBytes(w.sumUnsampledBytes()); len(round) > 0 {
 			w.pushRound(round)
 			releaseSlots(round)
 		}
@@ -117,6 +120,18 @@ func (w *window) takeRound() (round []*slot) {
 	}
 	w.inFlight, w.waiting = append(w.inFlight, round...), slices.Delete(w.waiting, 0, len(round))
 	return round
+}
+
+// sumUnsampledBytes omits the blocks whose pushBlock has not returned, because their downloads still count.
+func (w *window) sumUnsampledBytes() (size int) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, s := range w.waiting {
+		if s.isCertified && s.cells == nil {
+			size += s.paddedLength
+		}
+	}
+	return size
 }
 
 func (w *window) sumPrecedingSizes(next *slot) (size int) {

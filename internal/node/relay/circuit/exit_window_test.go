@@ -17,23 +17,25 @@ const maxWindowSize = 16
 // testWindow holds a window and the progress of its blocks, by height.
 type testWindow struct {
 	*window
-	t                        *testing.T
-	now                      rounds.Time
-	isCertified, isDelivered map[uint64]bool
-	admittedHeights          chan uint64
+	t                       *testing.T
+	now                     rounds.Time
+	isCertified, hasArrived map[uint64]bool
+	admittedHeights         chan uint64
 	// heldCount counts the calls of pushBlock that have not returned.
-	heldCount  atomic.Int32
-	roundCount int
+	heldCount      atomic.Int32
+	unsampledBytes atomic.Int64
+	roundCount     int
 }
 
 // runWindowTest also checks the shutdown, because synctest fails if a block still waits at the end.
 func runWindowTest(t *testing.T, test func(w *testWindow)) {
 	synctest.Test(t, func(t *testing.T) {
-		w := &testWindow{t: t, now: 1, isCertified: map[uint64]bool{}, isDelivered: map[uint64]bool{}, admittedHeights: make(chan uint64, 2*maxWaitingCount)}
-		getProgress := func(key blockKey) (bool, bool) { return w.isCertified[key.height], w.isDelivered[key.height] }
+		w := &testWindow{t: t, now: 1, isCertified: map[uint64]bool{}, hasArrived: map[uint64]bool{}, admittedHeights: make(chan uint64, 2*maxWaitingCount)}
+		getProgress := func(key blockKey) (bool, bool) { return w.isCertified[key.height], w.hasArrived[key.height] }
 		w.window = &window{
 			limits: Limits{WindowSize: maxWindowSize, RoundSize: maxWindowSize, SquareSize: 8}, getProgress: getProgress,
-			stretchTimeout: func(timeout, _ time.Duration) time.Duration { return timeout }, pushRound: w.recordRound, hasChanged: make(chan struct{}, 1),
+			stretchTimeout: func(timeout, _ time.Duration) time.Duration { return timeout }, pushRound: w.recordRound,
+			setUnsampledBytes: func(size int) { w.unsampledBytes.Store(int64(size)) }, hasChanged: make(chan struct{}, 1),
 		}
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
@@ -55,7 +57,7 @@ func (w *testWindow) requestSlots(size int, isCertified bool, heights ...uint64)
 		go func() {
 			w.heldCount.Add(1)
 			defer w.heldCount.Add(-1)
-			w.pushBlock(&slot{blockKey: blockKey{height: height}, cells: &square.Square{}, size: size, squareSize: 1})
+			w.pushBlock(&slot{blockKey: blockKey{height: height}, cells: &square.Square{}, size: size, squareSize: 1, paddedLength: 1})
 		}()
 		synctest.Wait()
 	}
@@ -83,10 +85,10 @@ func TestWindowAdmitsTheLowestHeightsWithinItsSize(t *testing.T) {
 		w.requestSlots(maxWindowSize/2, true, 1, 2, 5, 3, 4)
 		w.requireAdmitted(time.Second, 1, 2)
 		for height := uint64(1); height <= 3; height++ {
-			w.isDelivered[height] = true
+			w.hasArrived[height] = true
 			w.requireAdmitted(rounds.CheckInterval, height+2)
 		}
-		w.isDelivered[4], w.isDelivered[5] = true, true
+		w.hasArrived[4], w.hasArrived[5] = true, true
 		if w.CheckDeadlines(w.now) {
 			w.t.Error("the empty window has a deadline, expected none")
 		}
@@ -139,10 +141,26 @@ func TestWaitingBlocksLeaveInOneRound(t *testing.T) {
 		w.limits.RoundSize = 3 * maxWindowSize
 		w.requestSlots(maxWindowSize, true, 1, 2, 3, 4, 5)
 		w.requireAdmitted(time.Second, 1)
-		w.isDelivered[1] = true
+		w.hasArrived[1] = true
 		w.requireAdmitted(time.Second, 2, 3, 4)
 		if w.roundCount != 2 {
 			w.t.Errorf("%d rounds, expected 2", w.roundCount)
+		}
+	})
+}
+
+func TestCertifiedBlocksBeyondTheHeldSquaresCountAgainstTheProducersCredit(t *testing.T) {
+	runWindowTest(t, func(w *testWindow) {
+		w.limits.SquareSize = 0
+		w.requestSlots(maxWindowSize, true, 1, 2, 3, 4)
+		w.requestSlots(maxWindowSize, false, 5)
+		w.requireAdmitted(time.Second, 1)
+		for index, expected := range []int64{2, 2, 1, 0} { // Height 2 holds its square.
+			if size := w.unsampledBytes.Load(); size != expected {
+				w.t.Errorf("%d unsampled bytes with height %d in flight, expected %d", size, index+1, expected)
+			}
+			w.hasArrived[uint64(index+1)] = true
+			w.requireAdmitted(rounds.CheckInterval, uint64(index+2))
 		}
 	})
 }
