@@ -35,6 +35,8 @@ type frameHeader struct {
 	kind      Kind
 	requestID uint32
 	size      int
+	// rank orders the sender's queue, and is not sent. See Mesh.SetRankFunc.
+	rank uint64
 }
 
 func (h frameHeader) appendTo(dst []byte) []byte {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/time/rate"
 
@@ -51,6 +52,7 @@ type Node struct {
 	port        *Port
 	mismatchLog rate.Sometimes
 	redialLimit rate.Sometimes
+	rankFuncs   [256]atomic.Pointer[func([]byte) uint64] // By Kind.
 
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
@@ -137,11 +139,20 @@ func (n *Node) Send(to roster.NodeID, kind Kind, priority Priority, parts ...[]b
 		n.endpoint.countDrop("link_down")
 		return false
 	}
-	if !l.enqueueFrame(frameHeader{frameType: frameMessage, priority: priority, kind: kind}, parts...) {
+	header := frameHeader{frameType: frameMessage, priority: priority, kind: kind}
+	if getRank := n.rankFuncs[kind].Load(); getRank != nil && len(parts) > 0 {
+		header.rank = (*getRank)(parts[0])
+	}
+	if !l.enqueueFrame(header, parts...) {
 		n.endpoint.countDrop("queue_full")
 		return false
 	}
 	return true
+}
+
+// SetRankFunc implements Mesh.
+func (n *Node) SetRankFunc(kind Kind, getRank func(firstPart []byte) uint64) {
+	n.rankFuncs[kind].Store(&getRank)
 }
 
 // FlushBatched implements Mesh.

@@ -65,12 +65,26 @@ func (f *queuedFrame) appendFragment(dst []byte, limit int) []byte {
 	return dst
 }
 
-// frameQueue holds the frames of one priority, oldest first.
+// frameQueue holds the frames of one priority, in the order of writing.
 type frameQueue struct {
 	frames      []*queuedFrame
 	queuedBytes int64
 	// dueCount is the number of leading frames that need a write. The others only join one.
 	dueCount int
+}
+
+// insertFrame lets a ranked frame overtake those of a higher rank, except the first, which the writer may have begun.
+func (q *frameQueue) insertFrame(frame *queuedFrame) {
+	index := len(q.frames)
+	if frame.header.rank != 0 && index > 1 {
+		if offset := slices.IndexFunc(q.frames[1:], func(other *queuedFrame) bool { return other.header.rank > frame.header.rank }); offset >= 0 {
+			index = 1 + offset
+		}
+	}
+	if index < q.dueCount {
+		q.dueCount++
+	}
+	q.frames = slices.Insert(q.frames, index, frame)
 }
 
 // sendQueues holds the frames of a link until its writer has encrypted them.
@@ -107,7 +121,7 @@ func (q *sendQueues) push(frame *queuedFrame, maxDelay time.Duration) error {
 	if !q.budget.chargeFrame(frame, isReserved) {
 		return errBudgetFull
 	}
-	queue.frames = append(queue.frames, frame)
+	queue.insertFrame(frame)
 	queue.queuedBytes += cost
 	return nil
 }

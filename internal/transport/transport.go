@@ -119,6 +119,9 @@ type Mesh interface {
 	// sent to many peers counts once toward the limit of all queues. A link that
 	// closes loses its queued messages.
 	Send(to roster.NodeID, kind Kind, priority Priority, parts ...[]byte) bool
+	// SetRankFunc orders the queued messages of kind by the rank that getRank derives from their first part. A message
+	// overtakes those of a higher rank, of any kind. One with the rank 0, which is the default, overtakes none.
+	SetRankFunc(kind Kind, getRank func(firstPart []byte) uint64)
 	// FlushBatched ends the wait of all PriorityBatched frames.
 	FlushBatched()
 	// Handle sets the handler for messages of kind from roster members. A

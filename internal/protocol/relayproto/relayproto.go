@@ -163,6 +163,13 @@ func (r *Replies) Encode() [][]byte {
 	return [][]byte{binary.BigEndian.AppendUint16(prefix, uint16(r.ReplySize)), r.Entries}
 }
 
+// ReadRepliesHeight returns the Height in the first part of Replies.Encode, or 0 if that is too short.
+func ReadRepliesHeight(firstPart []byte) uint64 {
+	reader := wire.NewReader(firstPart)
+	reader.ReadHash()
+	return reader.ReadUint64()
+}
+
 // DecodeReplies decodes one frame.
 func DecodeReplies(data []byte) (*Replies, error) {
 	reader := wire.NewReader(data)
