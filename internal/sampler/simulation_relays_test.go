@@ -8,7 +8,6 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
-	"github.com/baltra/dasnet/internal/sampler/verdict"
 )
 
 // replyDeadline is how long simulated relays wait before they send a dummy for a missing reply.
@@ -298,7 +297,7 @@ func (s *simulation) answerSubscribe(relayIndex int, request *lightproto.Subscri
 		s.deliverMessage(relayIndex, &lightproto.Refusal{RetryDelay: 30 * time.Second, Reason: lightproto.RefusalFull})
 	default:
 		relay.isSubscribed = true
-		firstHeight := max(request.Head, head-min(head, verdict.RecentHeightCount)) + 1
+		firstHeight := max(request.Head, max(s.findLowestRecentHeight(head), 1)-1) + 1
 		if request.Head == 0 {
 			firstHeight = head
 		}
@@ -395,4 +394,14 @@ func (s *simulation) countCachedKeys() (count int) {
 		count += cache.Len()
 	}
 	return count
+}
+
+func (s *simulation) findLowestRecentHeight(head uint64) uint64 {
+	var recent lightproto.RecentHeights
+	for _, b := range s.published {
+		if b.Certificate != nil {
+			recent.RecordHead(b.Header.Height, b.publishedAt)
+		}
+	}
+	return recent.FindLowest(head, s.clock)
 }

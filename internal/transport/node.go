@@ -155,6 +155,14 @@ func (n *Node) SetRankFunc(kind Kind, getRank func(firstPart []byte) uint64) {
 	n.rankFuncs[kind].Store(&getRank)
 }
 
+// GetQueuedSize implements Mesh.
+func (n *Node) GetQueuedSize(peer roster.NodeID, maxRank uint64) int {
+	if l := n.getLink(peer); l.isOpen() {
+		return l.queues.sumRankedFrames(maxRank)
+	}
+	return 0
+}
+
 // FlushBatched implements Mesh.
 func (n *Node) FlushBatched() {
 	for _, p := range n.peers {

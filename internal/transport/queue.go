@@ -188,6 +188,17 @@ func (q *sendQueues) sumLeadingFrames(priority Priority, minSize int) (size int)
 	return size
 }
 
+func (q *sendQueues) sumRankedFrames(maxRank uint64) (size int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, frame := range q.byPriority[PriorityLow].frames {
+		if frame.header.rank != 0 && frame.header.rank <= maxRank {
+			size += frame.header.size
+		}
+	}
+	return size
+}
+
 // pop removes frame, which peek returned, unless close has discarded it.
 func (q *sendQueues) pop(frame *queuedFrame) {
 	q.mutex.Lock()

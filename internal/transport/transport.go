@@ -122,6 +122,8 @@ type Mesh interface {
 	// SetRankFunc orders the queued messages of kind by the rank that getRank derives from their first part. A message
 	// overtakes those of a higher rank, of any kind. One with the rank 0, which is the default, overtakes none.
 	SetRankFunc(kind Kind, getRank func(firstPart []byte) uint64)
+	// GetQueuedSize returns the bytes of the queued PriorityLow messages to peer whose rank is from 1 to maxRank.
+	GetQueuedSize(peer roster.NodeID, maxRank uint64) int
 	// FlushBatched ends the wait of all PriorityBatched frames.
 	FlushBatched()
 	// Handle sets the handler for messages of kind from roster members. A

@@ -24,6 +24,7 @@ import (
 	"github.com/baltra/dasnet/internal/node/relay/upload"
 	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/relayproto"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/dispersal"
 	"github.com/baltra/dasnet/internal/server/recovery"
@@ -37,7 +38,9 @@ import (
 
 const (
 	shardCacheRetention = 24 * time.Hour
-	healthInterval      = 500 * time.Millisecond
+	// maxPrecedingSize bytes of queued replies keep a link of 1 Gbit/s busy while the exit computes the next ones for a failover.
+	maxPrecedingSize = 16 << 20
+	healthInterval   = 500 * time.Millisecond
 )
 
 // Options holds the settings particular to a relay.
@@ -135,6 +138,9 @@ func (r *Relay) createCircuitParts(links *peers.Links, records *catalog.Catalog,
 	newCircuits, catchUp := rounds.NewUrgentShare(newCircuitShare), newShrinkingShare(catchUpShare)
 	r.history = history.NewServer(r.runtime, r.replica, r.shards, history.Config{
 		RecentShare: newCircuits, OldShare: catchUp, FetchLimit: limits.Fetch,
+		HasLinkCapacity: func(height uint64) bool {
+			return !links.AreMostLinksQueued(maxPrecedingSize, peers.RankReplies(relayproto.KindMiddleReplies, height))
+		},
 	})
 	links.RegisterGauge("dasnet_relay_old_heights_queued", "Old blocks with queued sample requests.", r.history.CountQueuedBlocks)
 	r.hops = circuit.NewHops(&circuit.Config{
@@ -191,6 +197,7 @@ func (r *Relay) ServeClient(conn lightlink.Conn) { r.frontend.ServeClient(conn) 
 func (r *Relay) handleRecord(record ledger.Record) {
 	if record.JointCertificate != nil {
 		r.runtime.RecordStage("certified", record.Header.Height)
+		r.history.RecordCertificate(record.Header.Height)
 	}
 	r.hops.HandleRecord(record)
 }

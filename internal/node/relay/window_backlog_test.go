@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/node/relay"
-	"github.com/baltra/dasnet/internal/node/relay/history"
 	"github.com/baltra/dasnet/internal/node/relay/relaytest"
 	"github.com/baltra/dasnet/internal/node/storage/storagetest"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
@@ -162,7 +161,7 @@ func TestBacklogBeyondTheHeldSquaresLosesNoReply(t *testing.T) {
 		circuit := client.openCircuits(firstSpan, validPath)[0]
 		links.dropExitReplies(1)
 		var blocks []storagetest.Block
-		for height := uint64(1); height <= 2*history.RecentHeightCount; height++ {
+		for height := uint64(1); height <= lightproto.MaxRecentHeightCount+lightproto.RecentHeightCount; height++ {
 			blocks = append(blocks, c.CertifyBlock(height))
 		}
 		links.requirePushed(t, 2, false)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/sampler/connections"
 	"github.com/baltra/dasnet/internal/sampler/failover"
@@ -169,8 +170,8 @@ func (t *Tracker) LacksDecidedHeader(height uint64) bool {
 // FindAnnouncedHeight returns the height up to which the node needs no announcement of a recent block.
 func (t *Tracker) FindAnnouncedHeight() uint64 {
 	head := t.blocks.Head()
-	for height := max(head, step.Lookahead+2) - step.Lookahead; height <= head; height++ {
-		if t.LacksDecidedHeader(height) {
+	for height := max(head, lightproto.MaxRecentHeightCount+2) - lightproto.MaxRecentHeightCount; height <= head; height++ {
+		if !t.blocks.IsOldHeight(height) && t.LacksDecidedHeader(height) {
 			return height - 1
 		}
 	}

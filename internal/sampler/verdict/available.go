@@ -39,6 +39,7 @@ func (t *Table) HandleAnnouncement(announcement *lightproto.Announcement, mustVe
 	if isNewHead {
 		t.hooks.HandleHead(height)
 		t.head, t.headAdvancedAt = height, t.WallTime
+		t.recent.RecordHead(height, t.Now)
 	}
 	if !isNeeded {
 		return nil

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/sampler/connections"
 	"github.com/baltra/dasnet/internal/sampler/step"
@@ -21,8 +22,8 @@ const (
 	MaxHeadersPerHeight = 8
 	// MaxCertifiedPerHeight, which servers enforce too, bounds the pairings that colluding storage nodes can cause.
 	MaxCertifiedPerHeight = 4
-	// RecentHeightCount is the number of heights, from the head down, that relays serve from memory.
-	RecentHeightCount = 8
+	// RecentHeightCount is the least number of heights, from the head down, that relays serve from memory.
+	RecentHeightCount = lightproto.RecentHeightCount
 	// maxPendingCount bounds the blocks whose shard roots and samples are in memory.
 	maxPendingCount = 512
 )
@@ -62,6 +63,7 @@ type Table struct {
 	head           uint64
 	headAdvancedAt time.Time // From the wall clock.
 	anchor         liveAnchor
+	recent         lightproto.RecentHeights
 	retentionEvidence
 }
 
@@ -90,10 +92,11 @@ func (t *Table) EstimateHead() uint64 {
 // LowerHead follows the discovery that the network uses heights again, from the certified height on.
 func (t *Table) LowerHead(height uint64) {
 	t.head, t.headAdvancedAt, t.liveHeight, t.anchor = height, t.WallTime, 0, liveAnchor{}
+	t.recent = lightproto.RecentHeights{}
 }
 
 // IsOldHeight reports whether relays no longer serve height from memory.
-func (t *Table) IsOldHeight(height uint64) bool { return height+RecentHeightCount <= t.head }
+func (t *Table) IsOldHeight(height uint64) bool { return height < t.recent.FindLowest(t.head, t.Now) }
 
 // Find returns nil if the node holds no header with hash.
 func (t *Table) Find(hash header.Hash) *Block { return t.blocks[hash] }

@@ -52,7 +52,7 @@ func (s *subscriber) OpenCircuit(open *lightproto.Open) error {
 	case len(s.circuits) >= lightproto.MaxCircuitCount:
 		e.Runtime.CountDrop("client_circuit_quota")
 		e.reportEnd(s, open.CircuitID, lightproto.CircuitOverloaded)
-	case !e.hasLinkCapacity(e.middles.links[open.MiddleIndex].circuitCount, open.Heights, head):
+	case !e.hasLinkCapacity(e.middles.links[open.MiddleIndex].circuitCount, open.Heights):
 		e.Runtime.CountDrop("peer_circuit_quota")
 		e.reportEnd(s, open.CircuitID, lightproto.CircuitOverloaded)
 	case !e.Monitor.IsPeerUp(open.MiddleIndex):

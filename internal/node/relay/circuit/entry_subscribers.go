@@ -9,7 +9,6 @@ import (
 
 	"github.com/baltra/dasnet/internal/node/relay/catalog"
 	"github.com/baltra/dasnet/internal/node/relay/frontend"
-	"github.com/baltra/dasnet/internal/node/relay/history"
 	"github.com/baltra/dasnet/internal/node/relay/outbox"
 	"github.com/baltra/dasnet/internal/node/relay/rounds"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
@@ -160,7 +159,7 @@ func (e *entry) sendNotices() {
 
 func (e *entry) answerSubscriptions() {
 	head := e.GetHead()
-	recent := catalog.ListCertified(e.Ledger, subtractHeights(head, history.RecentHeightCount-1), head)
+	recent := catalog.ListCertified(e.Ledger, max(e.History.FindLowestRecentHeight(), 1), head)
 	ages := outbox.EncodeShared(e.Catalog.GetCertificateAges())
 	for s, clientHead := range e.pendingSubscriptions {
 		firstHeight := clientHead + 1

@@ -69,7 +69,7 @@ func newExit(config *Config, keys *onion.KeyCache, getProgress func(blockKey) (b
 // handleRecord makes sure of a push for a certified block. Otherwise a relay
 // that has lost the block's rows would be asked for the same samples again.
 func (x *exit) handleRecord(record ledger.Record) {
-	if catalog.IsSampled(record) && !record.Verified && history.IsRecent(record.Header.Height, x.GetHead()) && x.countCircuits() > 0 {
+	if catalog.IsSampled(record) && !record.Verified && x.History.IsRecent(record.Header.Height) && x.countCircuits() > 0 {
 		x.History.ExpectBlock(record.Header)
 	}
 }
@@ -77,7 +77,7 @@ func (x *exit) handleRecord(record ledger.Record) {
 // acceptRequests accepts or refuses a whole batch, so that an exit cannot mark one circuit for a colluding entry.
 func (x *exit) acceptRequests(middleIndex int, requests []relayproto.Request, isOld bool) {
 	link, batchID := &x.middles[middleIndex], requests[0].CircuitID
-	if !x.hasLinkCapacity(link.countCircuits(), requests[0].Heights, x.GetHead()) {
+	if !x.hasLinkCapacity(link.countCircuits(), requests[0].Heights) {
 		x.Runtime.CountDrop("peer_circuit_quota")
 		x.refuseBatch(middleIndex, batchID)
 		return

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/baltra/dasnet/internal/node/relay/history"
 	"github.com/baltra/dasnet/internal/node/relay/peers"
 	"github.com/baltra/dasnet/internal/node/relay/rounds"
 	"github.com/baltra/dasnet/internal/protocol/onion"
@@ -134,7 +133,7 @@ func (h *hop[Owner]) addClose(c *circuit[Owner]) {
 // queueRequests sends the requests that start at most at maxFirstHeight.
 // Old heights get batches of their own, which an exit may refuse.
 func (h *hop[Owner]) queueRequests(maxFirstHeight uint64) {
-	head, tip := h.GetHead(), h.GetTip()
+	lowestRecentHeight, tip := h.History.FindLowestRecentHeight(), h.GetTip()
 	for nextIndex := range h.links {
 		var recent, old []*circuit[Owner]
 		link := &h.links[nextIndex]
@@ -143,7 +142,7 @@ func (h *hop[Owner]) queueRequests(maxFirstHeight uint64) {
 			case c.isRemoved:
 			case c.heights.First > maxFirstHeight:
 				return false
-			case history.IsRecent(c.heights.Last, head):
+			case c.heights.Last >= lowestRecentHeight:
 				recent = append(recent, c)
 			default:
 				old = append(old, c)

@@ -4,7 +4,6 @@ import (
 	"hash/maphash"
 	"slices"
 
-	"github.com/baltra/dasnet/internal/node/relay/history"
 	"github.com/baltra/dasnet/internal/node/relay/rounds"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/store/ledger"
@@ -128,7 +127,7 @@ func (h *hop[Owner]) expectReply(c *circuit[Owner], b *trackedBlock[Owner], isSe
 
 // expectBlock expects a reply for a certified block on every circuit that covers it. It is idempotent.
 func (h *hop[Owner]) expectBlock(key blockKey) {
-	if !history.IsRecent(key.height, h.GetHead()) {
+	if !h.History.IsRecent(key.height) {
 		return
 	}
 	b := h.trackBlock(key)

@@ -3,7 +3,6 @@ package circuit
 import (
 	"time"
 
-	"github.com/baltra/dasnet/internal/node/relay/history"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
@@ -41,9 +40,9 @@ func (l *lifetime) checkExpired(head uint64, now time.Time) bool {
 func subtractHeights(height, count uint64) uint64 { return max(height, count+1) - count }
 
 // hasLinkCapacity applies the per-peer quota. Circuits for old heights cannot use the last quarter.
-func (c *Config) hasLinkCapacity(circuitCount int, heights onion.HeightRange, head uint64) bool {
+func (c *Config) hasLinkCapacity(circuitCount int, heights onion.HeightRange) bool {
 	quota := c.LinkCircuitCount
-	if !history.IsRecent(heights.Last, head) {
+	if !c.History.IsRecent(heights.Last) {
 		quota = quota * 3 / 4
 	}
 	return circuitCount < quota

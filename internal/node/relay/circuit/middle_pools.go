@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/baltra/dasnet/internal/node/relay/history"
 	"github.com/baltra/dasnet/internal/node/relay/rounds"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
@@ -178,9 +177,9 @@ func (m *middle) queuePools(s *rounds.Step, head uint64) {
 			pool.released, pool.held = append(pool.released, pool.held...), nil
 		}
 		if len(pool.released) > 0 {
-			m.queuePool(s, pool, history.IsRecent(pool.height, head))
+			m.queuePool(s, pool, m.History.IsRecent(pool.height))
 		}
-		isInUse := history.IsRecent(pool.height, head) || (pool.height+onion.SpanLength > head && m.exits.blocks.findActive(pool.blockKey) != nil)
+		isInUse := m.History.IsRecent(pool.height) || (pool.height+onion.SpanLength > head && m.exits.blocks.findActive(pool.blockKey) != nil)
 		return !pool.isHeld && !isInUse
 	})
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/bufferpool"
 	"github.com/baltra/dasnet/internal/node/relay/catalog"
-	"github.com/baltra/dasnet/internal/node/relay/history"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
 	"github.com/baltra/dasnet/internal/store/ledger"
 )
@@ -47,7 +46,7 @@ func (m *middle) admitReplies(exitIndex int, key blockKey, isCertified bool, rep
 	defer m.mutex.Unlock()
 	recordReply := m.exits.startFrame(exitIndex, key, isCertified)
 	isExpected := false
-	if replies.FirstBatchID == 0 && history.IsRecent(key.height, m.GetHead()) {
+	if replies.FirstBatchID == 0 && m.History.IsRecent(key.height) {
 		pool := m.getPool(key)
 		isExpected, pool.isPushAdmitted[exitIndex] = !pool.isPushAdmitted[exitIndex], true
 	}

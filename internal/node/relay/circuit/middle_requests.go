@@ -63,7 +63,7 @@ func (m *middle) admitRequest(entryIndex int, request *openedRequest, head uint6
 		return lightproto.CircuitLost, "request_replayed_or_stale"
 	case !m.Monitor.IsPeerUp(forward.ExitIndex):
 		return lightproto.CircuitLost, "exit_unreachable"
-	case !m.hasLinkCapacity(len(link.circuits), request.Heights, head):
+	case !m.hasLinkCapacity(len(link.circuits), request.Heights):
 		return lightproto.CircuitOverloaded, "peer_circuit_quota"
 	}
 	return lightproto.CircuitEstablished, ""

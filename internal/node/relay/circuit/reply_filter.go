@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/baltra/dasnet/internal/node/relay/history"
 	"github.com/baltra/dasnet/internal/node/relay/peers"
 	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/header"
@@ -66,21 +65,13 @@ type heldFrame struct {
 func newReplyFilter(config *Config, kind transport.Kind, getReplySize func(blockKey) int, handler replyHandler) *replyFilter {
 	f := &replyFilter{Config: config, getReplySize: getReplySize, handler: handler, heldSizes: make([]int, config.CountRelays())}
 	peers.HandleFrames(config.Links, kind, relayproto.MaxRepliesFrameSize, relayproto.DecodeReplies, f.handleFrame)
-	config.Runtime.Mesh.SetRankFunc(kind, func(firstPart []byte) uint64 { return rankReplies(kind, firstPart, config.GetHead()) })
-	return f
-}
-
-// rankReplies makes a saturated link finish the oldest recent block first, and within one block the hop that is nearer to the light nodes.
-// The replies of a failover would otherwise wait behind newer blocks at both hops. Those for old heights overtake nothing.
-func rankReplies(kind transport.Kind, firstPart []byte, head uint64) uint64 {
-	switch height := relayproto.ReadRepliesHeight(firstPart); {
-	case !history.IsRecent(height, head):
+	config.Runtime.Mesh.SetRankFunc(kind, func(firstPart []byte) uint64 {
+		if height := relayproto.ReadRepliesHeight(firstPart); config.History.IsRecent(height) {
+			return peers.RankReplies(kind, height)
+		}
 		return 0
-	case kind == relayproto.KindEntryReplies:
-		return 2 * height
-	default:
-		return 2*height + 1
-	}
+	})
+	return f
 }
 
 func (f *replyFilter) handleFrame(relayIndex int, replies *relayproto.Replies) {

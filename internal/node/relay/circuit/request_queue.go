@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/baltra/dasnet/internal/node/relay/history"
 	"github.com/baltra/dasnet/internal/node/relay/peers"
 	"github.com/baltra/dasnet/internal/node/relay/rounds"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
@@ -58,8 +57,8 @@ func newRequestQueues(config *Config, requestKind, statusKind transport.Kind, la
 		return relayproto.DecodeRequests(bytes.Clone(payload), layerSize)
 	}
 	peers.HandleFrames(config.Links, requestKind, relayproto.MaxBatchFrameSize, decode, func(relayIndex int, requests []relayproto.Request) {
-		q, head := queues.old, config.GetHead()
-		if slices.ContainsFunc(requests, func(request relayproto.Request) bool { return history.IsRecent(request.Heights.Last, head) }) {
+		q, lowestRecentHeight := queues.old, config.History.FindLowestRecentHeight()
+		if slices.ContainsFunc(requests, func(request relayproto.Request) bool { return request.Heights.Last >= lowestRecentHeight }) {
 			q = queues.recent
 		}
 		if q.addBatch(relayIndex, requests) {

@@ -24,7 +24,7 @@ const (
 // serveFromFetchedShards fetches the missing shards of a block concurrently, each once. Jobs that
 // arrive meanwhile, such as retries, share the result.
 func (s *Server) serveFromFetchedShards(ctx context.Context, queue *jobQueue, block *blockJobs) {
-	geometry, isOld := block.header.Commitment.Geometry(), !IsRecent(block.header.Height, s.getHead())
+	geometry, isOld := block.header.Commitment.Geometry(), !s.IsRecent(block.header.Height)
 	loaders := slices.Repeat([]rowLoader{s.newCacheLoader(block.header)}, square.ShardCount)
 	for loadedMask := s.getCachedShards(block.header); ; {
 		missingMask := queue.readShardMask(block) &^ loadedMask

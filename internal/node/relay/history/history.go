@@ -13,6 +13,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/custody"
 	"github.com/baltra/dasnet/internal/protocol/header"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/server/dispersal"
 	"github.com/baltra/dasnet/internal/server/service"
@@ -22,18 +23,12 @@ import (
 )
 
 const (
-	// RecentHeightCount is the number of heights, from the head down, that take priority over older ones.
-	RecentHeightCount = 8
-
 	// maxQueuedReplyCount bounds each of the queues over all middles.
 	maxQueuedReplyCount = 128 << 10
 	expiryInterval      = 8 * time.Second
 	// hopCount relays send each reply.
 	hopCount = 3
 )
-
-// IsRecent reports whether height is less than RecentHeightCount below head.
-func IsRecent(height, head uint64) bool { return height+RecentHeightCount > head }
 
 // Job asks for the samples of one block, for one batch of a middle's circuits.
 type Job struct {
@@ -50,6 +45,8 @@ type Config struct {
 	// RecentShare bounds the work on recent heights, and OldShare that on all others.
 	RecentShare, OldShare *rounds.Share
 	FetchLimit            FetchLimit
+	// HasLinkCapacity reports whether the links have sent the replies that precede those for a recent height.
+	HasLinkCapacity func(height uint64) bool
 }
 
 // Server is safe for concurrent use. Separate queues keep old heights and slow fetches from delaying new blocks.
@@ -64,6 +61,9 @@ type Server struct {
 	oldReplies, oldFetches linkShare
 
 	recent, old, shardFetches, blockFetches *jobQueue
+
+	heightsMutex  sync.Mutex
+	recentHeights lightproto.RecentHeights
 }
 
 // NewServer returns a Server that caches this relay's assigned shards in shards.
@@ -75,7 +75,7 @@ func NewServer(runtime *service.Runtime, replica *dispersal.Replica, shards *sha
 		assignedShards: custody.GetRelayShards(relayCount, runtime.Self.Index), fetchQuota: newFetchQuota(relayCount, config.FetchLimit),
 		recent: newQueue(), old: newQueue(), shardFetches: newQueue(), blockFetches: newQueue(),
 	}
-	s.recent.isFair = true
+	s.recent.isFair, s.recent.hasCapacity = true, config.HasLinkCapacity
 	s.oldReplies.bytesPerSecond = config.FetchLimit.LinkRate / hopCount
 	s.oldFetches.bytesPerSecond = max(config.FetchLimit.LinkRate, config.FetchLimit.BytesPerSecond)
 	s.writer = newCacheWriter(runtime.Budgets.Get(budget.ShardWrites), shards.SyncBlock, s.reportWriteFailure)
@@ -121,18 +121,34 @@ func (s *Server) reportWriteFailure(key shardstore.Key, err error) {
 	s.runtime.Logger.Warn("cannot cache shards", "height", key.Height, "error", err)
 }
 
-func (s *Server) getHead() uint64 { return s.replica.Ledger().JointHead() }
+// RecordCertificate follows the joint certificate of a block.
+func (s *Server) RecordCertificate(height uint64) {
+	s.heightsMutex.Lock()
+	defer s.heightsMutex.Unlock()
+	s.recentHeights.RecordHead(height, time.Now())
+}
+
+// FindLowestRecentHeight returns the lowest height that takes priority over older ones.
+func (s *Server) FindLowestRecentHeight() uint64 {
+	head := s.replica.Ledger().JointHead()
+	s.heightsMutex.Lock()
+	defer s.heightsMutex.Unlock()
+	return s.recentHeights.FindLowest(head, time.Now())
+}
+
+// IsRecent reports whether height is at least FindLowestRecentHeight.
+func (s *Server) IsRecent(height uint64) bool { return height >= s.FindLowestRecentHeight() }
 
 // AddJob returns false if the job's middle is over its quota. It ignores a block that is not served.
 // A recent block that this relay lacks is fetched and verified instead, and the push that follows answers the job.
 func (s *Server) AddJob(record ledger.Record, job Job) (isWithinQuota bool) {
-	queue, height, head := s.old, record.Header.Height, s.getHead()
+	queue, isRecent := s.old, s.IsRecent(record.Header.Height)
 	switch {
 	case record.Rejected || (!record.Verified && record.JointCertificate == nil) || !s.replica.IsRetainedByNetwork(record):
 		return true
-	case IsRecent(height, head) && record.Verified:
+	case isRecent && record.Verified:
 		queue = s.recent
-	case IsRecent(height, head):
+	case isRecent:
 		queue = s.blockFetches
 	}
 	return s.queueJob(queue, record.Header, job)
@@ -166,7 +182,7 @@ func (s *Server) serveLocally(block *blockJobs) {
 	assignedMask, loadCachedRow := buildShardMask(s.assignedShards), s.newCacheLoader(block.header)
 	if recent, found := s.replica.GetRecentBlock(block.header.Hash(), block.countSamples()); found {
 		geometry := block.header.Commitment.Geometry()
-		s.serveJobs(block, sampleSource{appendSample: recent.AppendSample, loadRow: func(sampler *square.RowSampler, rowIndex int) error {
+		s.serveJobs(block, sampleSource{isParallel: s.IsRecent(block.header.Height), appendSample: recent.AppendSample, loadRow: func(sampler *square.RowSampler, rowIndex int) error {
 			// From memory, one parity row costs all of them.
 			if rowIndex >= geometry.K && assignedMask>>(rowIndex/geometry.RowsPerShard())&1 == 1 && loadCachedRow(sampler, rowIndex) == nil {
 				return nil

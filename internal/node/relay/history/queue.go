@@ -13,6 +13,9 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/onion"
 )
 
+// capacityInterval separates the calls of jobQueue.hasCapacity for a block that waits.
+const capacityInterval = 20 * time.Millisecond
+
 // blockJobs is all the queued work on one block, so that the block is loaded once.
 type blockJobs struct {
 	header header.Header
@@ -37,6 +40,8 @@ type jobQueue struct {
 	// isFair hands out blocks in the order of their first jobs instead, so that a stream of jobs for one starves no other.
 	isFair  bool
 	pending chan struct{}
+	// hasCapacity holds back the blocks whose replies would only wait in the send queues, and could overflow them.
+	hasCapacity func(height uint64) bool
 	// admitJob is called with mutex held, before job joins block. It returns how long the job must wait.
 	admitJob func(block *blockJobs, job Job) (delay time.Duration, isAdmitted bool)
 
@@ -50,7 +55,8 @@ func newJobQueue(relayCount, maxReplyCount int) *jobQueue {
 	return &jobQueue{
 		replyQuota: maxReplyCount / relayCount, pending: make(chan struct{}, 1),
 		blocks: map[header.Hash]*blockJobs{}, replyCounts: make([]int, relayCount),
-		admitJob: func(*blockJobs, Job) (time.Duration, bool) { return 0, true },
+		hasCapacity: func(uint64) bool { return true },
+		admitJob:    func(*blockJobs, Job) (time.Duration, bool) { return 0, true },
 	}
 }
 
@@ -100,15 +106,22 @@ func (q *jobQueue) notifyAfter(delay time.Duration) {
 func (q *jobQueue) takeBlock() *blockJobs {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	now := time.Now()
+	now, lacksCapacity := time.Now(), false
 	for index, block := range slices.Backward(q.waiting) {
 		if block.readyAt.After(now) {
+			continue
+		}
+		if !q.hasCapacity(block.header.Height) {
+			lacksCapacity = true
 			continue
 		}
 		if q.waiting = slices.Delete(q.waiting, index, index+1); len(q.waiting) > 0 {
 			q.notifyWorker()
 		}
 		return block
+	}
+	if lacksCapacity {
+		q.notifyAfter(capacityInterval)
 	}
 	return nil
 }

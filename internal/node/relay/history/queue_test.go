@@ -1,7 +1,9 @@
 package history
 
 import (
+	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -76,6 +78,29 @@ func TestJobQueueDropsBlocksThatNoCircuitAwaits(t *testing.T) {
 		addTestJob(queue, 0, 3) // It needs the quota of the expired job.
 		if actual, expected := takeHeights(queue), []uint64{3, 2, 2}; !slices.Equal(actual, expected) {
 			t.Errorf("served heights %v, expected %v", actual, expected)
+		}
+	})
+}
+
+func TestSaturatedLinksAdmitOnlyTheLowestHeights(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, served := newJobQueue(1, 100), make(chan uint64, 3)
+		var maxHeight atomic.Uint64
+		q.isFair, q.hasCapacity = true, func(height uint64) bool { return height <= maxHeight.Load() }
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go q.runWorker(ctx, func(_ context.Context, queue *jobQueue, block *blockJobs) {
+			queue.removeBlock(block)
+			served <- block.header.Height
+		})
+		for _, height := range []uint64{3, 1, 2} {
+			q.addJob(header.Header{Height: height}, Job{})
+		}
+		for height := range uint64(3) {
+			maxHeight.Store(height + 1)
+			if time.Sleep(2 * capacityInterval); len(served) != 1 || <-served != height+1 {
+				t.Fatalf("expected only height %d to be served", height+1)
+			}
 		}
 	})
 }

@@ -69,5 +69,5 @@ func (s *Server) admitFetch(block *blockJobs, job Job) (delay time.Duration, isA
 	geometry := block.header.Commitment.Geometry()
 	size := shardCount * (geometry.ShardSize() + geometry.RootListSize() + ShardFetchOverhead)
 	delay, isReserved := s.fetchQuota.reserveBytes(job.MiddleIndex, size)
-	return delay, isReserved || IsRecent(block.header.Height, s.getHead())
+	return delay, isReserved || s.IsRecent(block.header.Height)
 }

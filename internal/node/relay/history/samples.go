@@ -2,9 +2,12 @@ package history
 
 import (
 	"cmp"
+	"runtime"
 	"slices"
+	"sync/atomic"
 
 	"github.com/baltra/dasnet/internal/base/bufferpool"
+	"github.com/baltra/dasnet/internal/base/parallel"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/square"
 )
@@ -16,6 +19,8 @@ type sampleSource struct {
 	// appendSample is optional. It returns nil if the block is not extended, and loadRow is then used.
 	appendSample func(dst []byte, shardIndex, cellIndex int) []byte
 	loadRow      rowLoader
+	// isParallel uses all cores, because a failover awaits the samples.
+	isParallel bool
 }
 
 type requestedCell struct {
@@ -54,6 +59,20 @@ func (s *Server) serveJobs(block *blockJobs, source sampleSource) {
 // computeSamples returns false if a row could not be loaded.
 func (s sampleSource) computeSamples(geometry square.Geometry, cells []requestedCell) (isComplete bool) {
 	slices.SortFunc(cells, func(a, b requestedCell) int { return cmp.Or(a.ShardIndex-b.ShardIndex, a.CellIndex-b.CellIndex) })
+	if !s.isParallel || len(cells) < geometry.Width() {
+		return s.computeSortedSamples(geometry, cells)
+	}
+	var isIncomplete atomic.Bool
+	parts := slices.Collect(slices.Chunk(cells, len(cells)/runtime.GOMAXPROCS(0)+1))
+	parallel.RunTasks(len(parts), func(index int) {
+		if !s.computeSortedSamples(geometry, parts[index]) {
+			isIncomplete.Store(true)
+		}
+	})
+	return !isIncomplete.Load()
+}
+
+func (s sampleSource) computeSortedSamples(geometry square.Geometry, cells []requestedCell) (isComplete bool) {
 	sampler := square.NewRowSampler(geometry)
 	defer sampler.Release()
 	isComplete = true

@@ -43,11 +43,11 @@ func (l *movingLoad) addSample(isBusy bool, elapsed time.Duration) (percentage u
 type loadMeter struct {
 	// isBacklogged is set while most relays are late.
 	isBacklogged atomic.Bool
-	// cpuPercentage ignores isBacklogged.
+	// cpuPercentage counts only the time in which the cores were busy.
 	percentage, cpuPercentage atomic.Uint32
 }
 
-func (l *loadMeter) run(ctx context.Context, yield func()) {
+func (l *loadMeter) run(ctx context.Context, yield func(), isLinkBusy func() bool) {
 	var load, cpuLoad movingLoad
 	timer := time.NewTimer(sampleInterval)
 	defer timer.Stop()
@@ -63,7 +63,7 @@ func (l *loadMeter) run(ctx context.Context, yield func()) {
 		yield()
 		isBusy, elapsed := time.Since(wokenAt) > maxYieldDelay || wokenAt.Sub(startedAt) > interval+maxTimerDelay, time.Since(startedAt)
 		l.cpuPercentage.Store(cpuLoad.addSample(isBusy, elapsed))
-		l.percentage.Store(load.addSample(isBusy || l.isBacklogged.Load(), elapsed))
+		l.percentage.Store(load.addSample(isBusy || l.isBacklogged.Load() || isLinkBusy(), elapsed))
 	}
 }
 

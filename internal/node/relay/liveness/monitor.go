@@ -8,6 +8,7 @@ package liveness
 import (
 	"cmp"
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -124,7 +125,9 @@ func (m *Monitor) OnChange(handler func(relayIndex int, isUp bool)) {
 func (m *Monitor) OnDismissal(handler func(share float64)) { m.dismiss = handler }
 
 // Run measures the relay's load until ctx ends. yield returns once the other runnable work has had its turn.
-func (m *Monitor) Run(ctx context.Context, yield func()) { m.meter.run(ctx, yield) }
+func (m *Monitor) Run(ctx context.Context, yield func()) {
+	m.meter.run(ctx, yield, func() bool { return m.links.AreMostLinksQueued(0, math.MaxUint64) })
+}
 
 // Incarnation returns that of this relay.
 func (m *Monitor) Incarnation() onion.Incarnation { return m.incarnation }
