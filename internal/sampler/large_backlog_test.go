@@ -2,6 +2,7 @@ package sampler
 
 import (
 	"testing"
+	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/custody"
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
@@ -32,4 +33,22 @@ func TestRecentLargeBlocksAreRequestedFromExitsThatCacheTheClass(t *testing.T) {
 			t.Errorf("exit %d does not cache class %d", exitIndex, class)
 		}
 	}
+}
+
+// A new entry announces only the newest heights, but a circuit that spans an older one gets its reply too.
+func TestBlockWhoseRepliesPrecededItsHeaderIsRequestedAgain(t *testing.T) {
+	s := newSimulation(t, 18)
+	s.publishBlocks(2)
+	skipped := s.newBlock(3)
+	s.publishBlock(s.newBlock(4))
+	s.published = append(s.published, skipped)
+	entryIndex := s.getEntryIndex()
+	s.deliverReplies(entryIndex, skipped, s.relays[entryIndex].circuits...)
+	s.deliverMessage(entryIndex, &skipped.Announcement)
+	s.advanceClock(time.Second)
+	s.requireStatus(skipped, StatusAvailable)
+	if s.getEntryIndex() != entryIndex {
+		t.Errorf("the node has left entry %d", entryIndex)
+	}
+	s.requireStatus(s.publishBlocks(1)[0], StatusAvailable)
 }

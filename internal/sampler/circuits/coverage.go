@@ -64,6 +64,7 @@ func (t *Table) HandleCertificate(b *verdict.Block) {
 	if !b.WasOld() {
 		t.CreditBlock()
 	}
+	t.abandonDiscardedReplies(b)
 	t.setDueTime(b)
 }
 

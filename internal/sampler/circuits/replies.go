@@ -34,7 +34,15 @@ func isSuspect(b *verdict.Block) bool { return b.FaultScore > suspectBlockScore 
 // HandleReplies decrypts replies in place. Relays replace a missing reply with a dummy, so an invalid one is all that the node needs to retry.
 func (t *Table) HandleReplies(replies *lightproto.Replies) {
 	b := t.blocks.Find(replies.HeaderHash)
-	if b == nil || b.Sampling == nil || replies.ReplySize != onion.GetExitReplySize(b.Geometry())+onion.MiddleReplyOverhead {
+	if b == nil || b.Sampling == nil && !b.IsDecidedOrSampling() {
+		for circuitID := range replies.All() {
+			if c := t.findByID(circuitID); c != nil {
+				c.discardedHeight = t.blocks.Head()
+			}
+		}
+		return
+	}
+	if b.Sampling == nil || replies.ReplySize != onion.GetExitReplySize(b.Geometry())+onion.MiddleReplyOverhead {
 		return
 	}
 	opened, circuits, faults := make([]verdict.Reply, 0, onion.ClassCount), make([]*circuit, 0, onion.ClassCount), make([]replyFault, 0, onion.ClassCount)
@@ -90,6 +98,17 @@ func (t *Table) handleFault(c *circuit, b *verdict.Block, fault replyFault) {
 		t.failover.ChargeEntry(failover.InvalidReplyCost)
 	} else if fault == middleFault {
 		t.failover.ChargeEntry(failover.LostCircuitCost) // A catch-up has many circuits through each middle.
+	}
+}
+
+// abandonDiscardedReplies makes new circuits request b if its replies may have preceded its header.
+// That happens if a circuit spans a height that was certified before the subscription.
+func (t *Table) abandonDiscardedReplies(b *verdict.Block) {
+	for _, c := range t.circuits {
+		if c.coversHeight(b.Height) && b.Height <= c.discardedHeight && b.LacksClass(c.Class) {
+			c.abandonedMask |= c.getHeightBit(b.Height)
+			t.blocks.RecordLostCircuit()
+		}
 	}
 }
 

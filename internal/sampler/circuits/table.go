@@ -41,6 +41,8 @@ type circuit struct {
 	isRenewal, isEstablished bool
 	// Bit i of abandonedMask is set if another circuit takes over at height Heights.First+i.
 	abandonedMask uint32
+	// discardedHeight is the head at which the circuit last had a reply for a header that the node lacked, or 0. No relay repeats a reply.
+	discardedHeight uint64
 	// hadDownExit is set if the node had no better exit when it drew the path.
 	hadDownExit bool
 }
