@@ -22,10 +22,20 @@ unless a block counts as rebuilt while only its collector has it. An hour's loss
 | Found by reading | Effect with 16 blocks | Change |
 |---|---|---|
 | Each of 4 to 8 collectors, and two relays, chose random forwarders | Up to 10 copies of each block at every server | The header's ranking selects them, and a forwarder sends a row once |
-| All collectors published at once. Servers have three decoders, and a link waits at its first row without one | Each decoder gets a part of its rows, until evictions 2 s later | Collectors publish newest first, at 56 MiB/s |
+| All collectors published at once. Servers have three decoders, and a link waits at its first row without one | Each decoder gets a part of its rows, until evictions 2 s later | Collectors publish in the order of the heights, at 56 MiB/s |
 | 0.5 s after its rebuild, a relay sent the block to each relay that lacked it | 4 GB from one relay, also for a single block | It waits for the dispersal, and sends at most 256 MiB |
 | Relays rebuilt 1.5 s after their release, released again after 4 s, and scattered again after 8 s | All of that for blocks that only wait their turn | A call is idle until its block is due |
 | Exits filled the pool with the first uploads, and then refused the scattered cells | Nothing is released, from about 1,500 wallets per relay | Exits get 60% of the pool, and keep a uniform sample of a surplus |
+
+## The first run on separate machines
+
+With 50 storage nodes, 32 three-core relays and 34,500 wallets, 4 of 15 blocks were read back, after 28 to 32 s, and 75% of the wallets missed the last two new blocks. The run was overloaded before the loss,
+so the newest six blocks never had enough holders. Calls began 3.3 s after the restart, and uploads ended at 8 s. The block whose log survives was rebuilt at 21 s. Three faults were ours:
+
+- **Servers evicted decoders 30,000 times.** A download may be evicted 8 s after its first pull round. For a lost block that was long ago, so any waiting block took the decoder while its rows streamed in.
+  The first data of an unavailable block now restarts its timeouts.
+- **Recovered blocks overtook live ones.** Forwarders send the block first that they learned of first. That is now the time of its new broadcast.
+- **Newest first was the wrong order.** The newest blocks are the likeliest to lack holders, and the others waited 3.4 s for their turns. Decoders also prefer lower heights.
 
 ## Options
 

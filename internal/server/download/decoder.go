@@ -40,6 +40,7 @@ func (d *Download) createDecoder() error {
 		return errNoDecoder
 	}
 	pool := &d.table.decoders
+	d.withLock(func(p *progress) { p.restartIfUnavailable(stateStalled, time.Now()) })
 	defer func() {
 		pool.removeWaiter(d, time.Now())
 		d.update(func(p *progress) { p.endMemoryWait(time.Now()) })

@@ -81,6 +81,7 @@ type progress struct {
 	lastBroadcast  time.Time // latest new row of the first broadcast
 	guaranteedTime time.Time // when rowCount reached guaranteedRowCount
 	decodeBackoff  time.Time // no decode starts earlier
+	republishedAt  time.Time // when a broadcast began after stateUnavailable
 	// firstAssigned and firstForwarded are the arrivals of the first rows of these deliveries.
 	firstAssigned, firstForwarded time.Time
 
@@ -175,6 +176,19 @@ func (p *progress) isEvictable(now time.Time) bool {
 func (p *progress) isIdle(now time.Time) bool { return now.Sub(p.lastData) > IdleTimeout }
 
 // The remaining methods are the transitions.
+
+// restartIfUnavailable precedes the first data of a block that no peer had, as after a recovery, and next is the state in which it
+// arrives. The timeouts start again, or any waiting block could take the decoder while the rows stream in.
+func (p *progress) restartIfUnavailable(next state, now time.Time) {
+	if p.state != stateUnavailable || p.hasData() || p.wasEvicted {
+		return
+	}
+	if p.state, p.start, p.lastData = next, now, now; next == stateReceiving {
+		p.rounds, p.republishedAt = pullRounds{}, now
+	} else {
+		p.rounds.first = now
+	}
+}
 
 // beginMemoryWait stops the timeouts, because this node is what delays the rows.
 func (p *progress) beginMemoryWait() {

@@ -40,6 +40,7 @@ func (d *Download) addPushedRows(from roster.NodeID, message dispersalproto.Bloc
 	if err != nil {
 		return err
 	}
+	d.withLock(func(p *progress) { p.restartIfUnavailable(stateReceiving, time.Now()) })
 	source := deliveryForwarded
 	if message.Flags&dispersalproto.RowsAssigned != 0 && d.table.Runtime.Self.Role == roster.RoleStorage {
 		source = deliveryAssigned
@@ -73,7 +74,7 @@ func (d *Download) forwardRows(from roster.NodeID, prefix dispersalproto.BlockPr
 		}
 	}
 	prefix.Flags &= dispersalproto.RowsRepair
-	d.table.forwarder.Add(forwarding.Batch{Prefix: prefix, Rows: forwarded, Announcement: announcement, BlockTime: d.creationTime})
+	d.table.forwarder.Add(forwarding.Batch{Prefix: prefix, Rows: forwarded, Announcement: announcement, BlockTime: selectLaterTime(d.creationTime, d.getProgress().republishedAt)})
 }
 
 // reserveForwarding reports whether this node should forward a verified row.

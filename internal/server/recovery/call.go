@@ -276,7 +276,7 @@ func (p *Pool) advanceCells(entry *call, relayCount int) (scattered []scatterBat
 	if entry.deliveryTime.IsZero() && len(entry.cells.batches) > 0 {
 		totalLength := collectedRatio * entry.header.Commitment.BlockLength
 		for _, other := range p.calls {
-			if other.status == CallOpen && other.class <= entry.class && other.header.Height > entry.header.Height {
+			if other.status == CallOpen && other.class <= entry.class && other.header.Height < entry.header.Height {
 				totalLength += other.header.Commitment.BlockLength
 			}
 		}

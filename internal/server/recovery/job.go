@@ -42,7 +42,7 @@ type job struct {
 
 	// Valid in StateStandby and StateCollecting.
 	roundStartTime time.Time
-	queueDelay     time.Duration   // Recoverer.getQueueDelay at the start of the round
+	queueDelay     time.Duration   // Recoverer.getQueueDelay once the wave is complete
 	rankedNodes    []roster.NodeID // reachable at the start of the round
 	failedNodes    []roster.NodeID // collectors that reported too few cells
 	cancelAttempt  context.CancelFunc

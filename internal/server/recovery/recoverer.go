@@ -31,7 +31,7 @@ const (
 	// staleReportDuration is how long after a job finished its block may still
 	// be reported unavailable by a download that began earlier.
 	staleReportDuration = 5 * time.Second
-	// dispersalTimeout is how long a node waits for a rebuilt block to be pushed before it pulls.
+	// dispersalTimeout, and twice the duration of a dispersal, is how long a node waits for a rebuilt block to be pushed before it pulls.
 	dispersalTimeout = 2 * time.Second
 )
 
@@ -153,7 +153,7 @@ func (r *Recoverer) runAttempt(ctx context.Context, entry *job, attempt *collect
 	switch {
 	case err == nil:
 		defer extended.Release()
-		// Servers decode only a few blocks at once, so every forwarder must receive a wave in the same order.
+		// Servers decode only a few blocks at once, so every forwarder must receive a wave in the order of its heights.
 		if !timing.Sleep(ctx, queueDelay) {
 			return
 		}
@@ -213,7 +213,7 @@ func (r *Recoverer) handleReport(from roster.NodeID, payload []byte) error {
 	case entry == nil:
 	case message.isRebuilt:
 		r.exemptOfferedBlock(entry)
-		entry.requestFetch(time.Now().Add(dispersalTimeout))
+		entry.requestFetch(time.Now().Add(dispersalTimeout + 2*getDispersalDuration(entry.header.Commitment.BlockLength)))
 	case !entry.addFailureReport(from, int(message.cellCount), time.Now()):
 	case entry.state == StateCollecting:
 		// Reports are unverified, so they never end an attempt that still receives cells.

@@ -135,6 +135,11 @@ func (r *Recoverer) advanceJobs(ctx context.Context, attempts *sync.WaitGroup) {
 		if !entry.isInRound() {
 			r.startRound(entry, now)
 		}
+	}
+	for _, entry := range selected {
+		if now.Sub(entry.roundStartTime) <= 2*waveJoinDuration {
+			entry.queueDelay = r.getQueueDelay(entry)
+		}
 		switch {
 		case entry.state != StateStandby:
 		case entry.getRoundAge(now) >= roundDuration:
@@ -156,14 +161,15 @@ func (r *Recoverer) startRound(entry *job, now time.Time) {
 	entry.rankedNodes = slices.DeleteFunc(nodes, func(node roster.NodeID) bool {
 		return node != r.runtime.Self && !r.runtime.Mesh.IsConnected(node)
 	})
-	entry.state, entry.roundStartTime, entry.failedNodes, entry.queueDelay = StateStandby, now, nil, r.getQueueDelay(entry)
+	entry.state, entry.roundStartTime, entry.failedNodes = StateStandby, now, nil
 }
 
-// getQueueDelay returns the time that the dispersal of the more important blocks in a round takes.
+// getQueueDelay returns the time that the dispersal of the lower blocks of entry's wave, and of earlier waves, takes.
 func (r *Recoverer) getQueueDelay(entry *job) time.Duration {
 	totalLength := 0
 	for _, other := range r.jobs {
-		if other.isInRound() && compareImportance(other, entry) < 0 {
+		if other.isInRound() && other.class <= entry.class && other.header.Height < entry.header.Height &&
+			other.roundStartTime.Sub(entry.roundStartTime) <= waveJoinDuration {
 			totalLength += other.header.Commitment.BlockLength
 		}
 	}

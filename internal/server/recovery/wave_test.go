@@ -34,7 +34,7 @@ func TestWaveGrowsWithTheRoster(t *testing.T) {
 func TestQueuedBlockKeepsItsFirstTakeoverAndPostponesTheSecond(t *testing.T) {
 	r := &Recoverer{jobs: map[header.Hash]*job{}}
 	start, entry := time.Now(), new(job)
-	for height := uint64(15); height > 0; height-- {
+	for height := uint64(1); height <= 15; height++ {
 		entry = &job{
 			header: header.Header{Height: height, Commitment: square.Commitment{BlockLength: 32 << 20}},
 			state:  StateStandby, roundStartTime: start, rankedNodes: make([]roster.NodeID, 200),
