@@ -62,3 +62,11 @@ read one chunk, once per hour.
 
 An entry that has left a request unanswered gets no further one on that connection. Its nodes then take each proof from a standby,
 up to 1.5 s later.
+
+## At the large load
+
+A proof of a 32 MiB block has 206 KB, so an entry with 781 subscribers sends 161 MB: 1.4 s of its link. On separate machines, with colluding storage nodes, wallets downloaded 1.65 copies, and 1.45 once relays paced their writes.
+The last rejection in a backlog came after 12.5 and 10.3 s, of which the producer took 3.8 and 2.8 s to disclose the block.
+
+The pacer served each write of 32 KB in turn with the samples, so all of an entry's transfers ended together, after the first standbys were due. Their measurements of the round trip bypassed the pacer, and saw no overload.
+An answer of up to five parts now takes one turn, and a measurement waits for its own.

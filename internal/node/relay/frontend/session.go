@@ -199,10 +199,7 @@ func (f *Frontend) sendFraudParts(c *client, request *lightproto.GetFraudParts) 
 	if endIndex > len(parts) {
 		return fmt.Errorf("fraud proof of header %s has %d parts, expected at least %d", request.HeaderHash, len(parts), endIndex)
 	}
-	for _, part := range parts[request.FirstIndex:endIndex] {
-		c.outbox.Enqueue(part)
-		chargedSize += len(part.Data)
-	}
+	chargedSize += c.outbox.EnqueueInOneTurn(parts[request.FirstIndex:endIndex])
 	c.outbox.StartFlush()
 	return f.consumeQuota(c, c.workQuota, chargedSize/fraudBytesPerUnit)
 }

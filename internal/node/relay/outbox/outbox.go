@@ -8,6 +8,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/bufferpool"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/transport/lightlink"
+	"github.com/baltra/dasnet/internal/transport/pacing"
 )
 
 const (
@@ -44,6 +45,8 @@ type Message struct {
 	IsShared bool
 	// Buffer, if set, backs Data. The outbox releases it.
 	Buffer *bufferpool.Buffer
+	// extraPacedSize is added to len(Data) in the pacer's account, and may be negative.
+	extraPacedSize int
 }
 
 // Encode returns message for one outbox.
@@ -79,6 +82,21 @@ func (o *Outbox) Enqueue(message Message) {
 	o.queue = slices.Insert(o.queue, index, message)
 	o.countSize(message, len(message.Data))
 	o.updateBacklog()
+}
+
+// EnqueueInOneTurn adds control messages that wait for the pacer once, however large or small they are. Other
+// messages wait again for each write, so these outrank them, and the time of a small one still shows the backlog.
+func (o *Outbox) EnqueueInOneTurn(messages []Message) (totalSize int) {
+	for _, message := range messages {
+		totalSize += len(message.Data)
+	}
+	for index, message := range messages {
+		if message.extraPacedSize = -len(message.Data); index == 0 {
+			message.extraPacedSize += max(totalSize, pacing.MaxUnpacedSize+1)
+		}
+		o.Enqueue(message)
+	}
+	return totalSize
 }
 
 func (o *Outbox) countSize(message Message, delta int) {
@@ -133,7 +151,7 @@ func (o *Outbox) writeQueue() {
 			return
 		}
 		if o.limit.Pacer != nil {
-			o.limit.Pacer.Wait(len(batch.Data))
+			o.limit.Pacer.Wait(len(batch.Data) + batch.extraPacedSize)
 		}
 		err := o.conn.Write(batch.Data)
 		batch.Buffer.Release()
@@ -166,6 +184,7 @@ func (o *Outbox) takeBatch() (batch Message) {
 		batch.Data = batch.Buffer.Bytes[:0]
 		for _, message := range o.queue[:count] {
 			batch.Data = append(batch.Data, message.Data...)
+			batch.extraPacedSize += message.extraPacedSize
 			message.Buffer.Release()
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/transport/lightlink"
+	"github.com/baltra/dasnet/internal/transport/pacing"
 )
 
 // blockingConn completes a Write only when the test receives its data.
@@ -119,5 +120,27 @@ func TestOutboxesOfAnyNumberOfStalledConnectionsShareOneLimit(t *testing.T) {
 	}
 	if reader.Enqueue(bundle); readerConn.isClosed {
 		t.Error("the connection with the smallest queue was closed")
+	}
+}
+
+func TestMessagesInOneTurnReserveAllTheirBytesWithTheFirstWrite(t *testing.T) {
+	const partSize = maxWriteSize * 2 / 3
+	for _, test := range []struct{ sizes, expected []int }{
+		{[]int{100, partSize, partSize, partSize}, []int{100 + 3*partSize, 0, 0}},
+		{[]int{100}, []int{pacing.MaxUnpacedSize + 1}},
+	} {
+		var messages []Message
+		for _, size := range test.sizes {
+			messages = append(messages, Message{Data: make([]byte, size), IsShared: true})
+		}
+		o := New(nil, newTestLimit())
+		o.EnqueueInOneTurn(messages)
+		var pacedSizes []int
+		for batch := o.takeBatch(); batch.Data != nil; batch = o.takeBatch() {
+			pacedSizes = append(pacedSizes, len(batch.Data)+batch.extraPacedSize)
+		}
+		if !slices.Equal(pacedSizes, test.expected) {
+			t.Errorf("messages of %v bytes reserve %v, expected %v", test.sizes, pacedSizes, test.expected)
+		}
 	}
 }
