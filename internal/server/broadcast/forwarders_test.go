@@ -61,10 +61,11 @@ func TestSlowNodesGetFewerRowsEvenIfEveryVoteIsNeeded(t *testing.T) {
 		if otherCount, maxCount := f.countRows(others...); slowestCount != 0 || slowCount != 2 || otherCount != 286 || maxCount != 3 {
 			t.Errorf("the groups got %d, %d and %d rows, up to %d each; expected 0, 2, 286 and 3", slowestCount, slowCount, otherCount, maxCount)
 		}
-		for height := uint64(2); len(f.rows[slowest[0]]) == 0; height++ {
-			if f.Cancel(f.disperseBlock(height, extended, 0).Hash()); height == 80 {
-				t.Fatal("the slowest node got no row of 80 blocks, so it is never measured again")
-			}
+		for range 80 { // These stand for further blocks of which they get no row.
+			f.forwarders.startRound(nil, time.Now())
+		}
+		if f.disperseBlock(2, extended, 0); len(f.rows[slowest[0]]) == 0 {
+			t.Error("the slowest node got no row after 80 blocks, so it is never measured again")
 		}
 	})
 }

@@ -6,6 +6,7 @@ package download
 import (
 	"context"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -34,6 +35,7 @@ const (
 	// MaxCount bounds the downloads of a Table.
 	MaxCount = 256
 
+	// One core decodes one block at a time, so that the earlier block finishes first.
 	maxConcurrentDecodes = 2
 
 	// Pull rounds that are unlikely to succeed share this rate, per second.
@@ -92,7 +94,7 @@ func NewTable(config Config) *Table {
 		forwarder:        forwarding.NewQueue(config.Runtime, config.Peers),
 		decoders:         decoderPool{account: config.Runtime.Budgets.Get(budget.Decoders), changed: make(chan struct{})},
 		backgroundRounds: rate.NewLimiter(backgroundRoundRate, backgroundRoundBurst),
-		decodeSlots:      semaphore.NewWeighted(maxConcurrentDecodes),
+		decodeSlots:      semaphore.NewWeighted(int64(min(maxConcurrentDecodes, runtime.GOMAXPROCS(0)))),
 		speculativeSlots: semaphore.NewWeighted(1),
 		savedRowBytes:    config.Runtime.Budgets.Get(budget.SavedRows),
 		downloads:        map[header.Hash]*Download{},
