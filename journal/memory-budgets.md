@@ -39,6 +39,9 @@ The cache keeps at least half of its budget, which is 30 s at the default limits
 The limit, the recycling and the parity bound were not measured separately. Storage nodes grew on purpose: their 640 MiB held only 25 s of the large load's peak, and P1 allows
 30 s for a rebuild. They now cache up to 1 GiB.
 
+**The collector near the limit.** In that backlog a relay collects about once a second instead of every 5 to 8 s. In a profile of 20 s there, marking and assists took 3.4% of its CPU time, and
+clearing new buffers 2.7%. On separate machines with 780 subscribers per relay and a quarter of the servers silent, relays reached 1.9 GiB, storage nodes 1.5 GiB and the producer of 16 rollups 541 MiB.
+
 ## The invariant
 
 `budget.GetFootprint` adds the budgets that honest blocks can fill, with the smallest cache. A test requires at most 2 GiB for 1,100 subscribers, random limits and every block size.

@@ -24,7 +24,7 @@ func printNetworkSizing(output io.Writer, network *roster.Network, walletCount i
 	const memoryStep = 128 << 20
 	estimate := sizing.NewEstimate(network, walletCount)
 	formatCount := func(count int) string { return humanize.Comma(int64(count)) }
-	fmt.Fprintf(output, "\nNeeds of one node with %s every %s and %s wallets (--wallets), without readers:\n",
+	fmt.Fprintf(output, "\nNeeds of one node with %s every %s and %s wallets (--wallets). Memory covers a backlog, and traffic excludes readers.\n",
 		formatSize(int64(estimate.Block.BlockLength)), tomlfile.Duration(estimate.Interval), formatCount(walletCount))
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "ROLE\tCORES\tCPU PER BLOCK\tMEMORY\tBLOCKS ON DISK\tLEDGER\tIN\tOUT\tIN, 30 DAYS\tOUT, 30 DAYS")

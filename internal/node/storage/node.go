@@ -149,7 +149,7 @@ func (n *node) getCustodySize(blockHeader header.Header) int {
 // marks the disk as failed if it fails or if too many writes are in progress.
 func (n *node) writeDurably(blockHeader header.Header, write func() error) error {
 	startTime := time.Now()
-	if err := runLimitedWrite(n.runtime.Budgets.Get(budget.ShardWrites), blockHeader.Commitment.BlockLength, write); err != nil {
+	if err := runLimitedWrite(n.runtime.Budgets.Get(budget.ShardWrites), blockHeader.Commitment.Geometry().PlaneSize(), write); err != nil {
 		n.health.reportWriteFailure(n.getCustodySize(blockHeader), err)
 		return err
 	}

@@ -13,8 +13,8 @@ import (
 // Load is the most that a network's limits admit. Each limit may be tightened by another:
 // few blocks per second bound the bytes per second.
 type Load struct {
-	// Block is the geometry of the largest block.
-	Block                           square.Geometry
+	// Block is the geometry of the largest block, and SustainedBlock that of the largest one that can follow at the shortest interval.
+	Block, SustainedBlock           square.Geometry
 	BlocksPerSecond, BytesPerSecond float64
 	BurstSize                       int
 }
@@ -23,10 +23,11 @@ type Load struct {
 func GetMaxLoad(network *roster.Network) Load {
 	block, _ := square.NewGeometry(min(max(network.MaxBlockSize, 1), square.MaxBlockLength))
 	blocksPerSecond := 1 / max(network.MinBlockInterval, time.Millisecond).Seconds()
+	bytesPerSecond := min(float64(network.MaxBytesPerSecond), blocksPerSecond*float64(block.BlockLength))
+	sustainedBlock, _ := square.NewGeometry(clamp(int(math.Round(bytesPerSecond/blocksPerSecond)), 1, block.BlockLength))
 	return Load{
-		Block: block, BlocksPerSecond: blocksPerSecond,
-		BytesPerSecond: min(float64(network.MaxBytesPerSecond), blocksPerSecond*float64(block.BlockLength)),
-		BurstSize:      int(min(network.BurstSize, int64(network.BurstBlockCount)*int64(block.BlockLength))),
+		Block: block, SustainedBlock: sustainedBlock, BlocksPerSecond: blocksPerSecond, BytesPerSecond: bytesPerSecond,
+		BurstSize: int(min(network.BurstSize, int64(network.BurstBlockCount)*int64(block.BlockLength))),
 	}
 }
 

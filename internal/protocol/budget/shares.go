@@ -23,7 +23,7 @@ const (
 	SampledSquares
 	// ParityRows are kept for such circuits if a block has no square.
 	ParityRows
-	// ShardWrites wait for the disk.
+	// ShardWrites wait for the disk. A storage node counts the planes of their squares.
 	ShardWrites
 	// Rebuilds are decoded by a relay from light nodes' cells.
 	Rebuilds
@@ -104,7 +104,7 @@ func (s Share) String() string { return shareNames[s] }
 func ListSharedShares() []Share {
 	return []Share{
 		Decoders, SavedRows, RecentBlocks, HistoricalBlocks, SampledSquares, ParityRows, ShardWrites,
-		SendQueues, RecoveryCells, Uploads, HeldReplies, Outboxes,
+		SendQueues, RecoveryCells, Uploads, HeldReplies, PendingReplies, Outboxes,
 	}
 }
 
@@ -126,8 +126,8 @@ func Derive(network *roster.Network, role roster.Role) Sizes {
 	sizes[SavedRows] = clamp(load.BurstSize/3*10, 2*largestBlock, 5*largestBlock)
 	sizes[RecentBlocks] = getCacheSize(load, role)
 	sizes[HistoricalBlocks] = largestBlock
-	// Half of it holds the blocks of one epoch's repair and a new one.
-	sizes[ShardWrites] = 8 * largestBlock
+	// Half of it holds the planes of four of the largest blocks.
+	sizes[ShardWrites] = 18 * largestBlock
 	if role == roster.RoleStorage {
 		sizes[RepairedShards] = largestBlock
 	}

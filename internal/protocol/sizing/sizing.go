@@ -74,7 +74,7 @@ type Estimate struct {
 // NewEstimate returns the Estimate for network with walletCount wallets online.
 func NewEstimate(network *roster.Network, walletCount int) Estimate {
 	load := budget.GetMaxLoad(network)
-	block, _ := square.NewGeometry(min(max(int(math.Round(load.BytesPerSecond/load.BlocksPerSecond)), 1), load.Block.BlockLength))
+	block := load.SustainedBlock
 	e := Estimate{Block: block, Interval: network.MinBlockInterval, RebuildWalletCount: CountRebuildWallets(load.Block)}
 
 	storageCount, relayCount := len(network.Storage), len(network.Relays)
@@ -92,12 +92,12 @@ func NewEstimate(network *roster.Network, walletCount int) Estimate {
 			ReceivedRate: received * packetFactor * load.BlocksPerSecond, SentRate: sent * packetFactor * load.BlocksPerSecond,
 		}
 	}
-	e.Producer = newNeeds(5+0.35*serverCount+8*length/mebibyte, control, rows+control)
-	e.Storage = newNeeds(10+0.2*serverCount+(5.5*length+1.5*forwarded)/mebibyte, rows+control, forwarded+control)
+	e.Producer = newNeeds(20+0.35*serverCount+8*length/mebibyte, control, rows+control)
+	e.Storage = newNeeds(20+0.2*serverCount+(5.5*length+1.5*forwarded)/mebibyte, rows+control, forwarded+control)
 	// A sample leaves an exit, a middle and an entry, and reaches the last two.
-	e.Relay = newNeeds(10+0.4*serverCount+0.3*subscriberCount+(6*length+8*replies)/mebibyte, rows+2*replies+control, 3*replies+control)
+	e.Relay = newNeeds(20+0.4*serverCount+0.3*subscriberCount+(6*length+8*replies)/mebibyte, rows+2*replies+control, 3*replies+control)
 	e.Relay.CoreCount = max(e.Relay.CoreCount, int(math.Ceil(subscriberCount/subscribersPerCore)))
-	e.Gateway = newNeeds(10+8*length/mebibyte, length, length)
+	e.Gateway = newNeeds(20+8*length/mebibyte, length, length)
 	e.Wallet = newNeeds(0, replySize, walletSentPerBlock)
 	e.Wallet.CoreCount, e.Wallet.CPUPerBlock = 0, walletCPUPerBlock
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/bufferpool"
 	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/square/erasure"
@@ -43,13 +44,29 @@ func getFirstBufferCount(role roster.Role) int {
 func ReserveFirstBuffers(runtime *service.Runtime) {
 	if runtime.Network.MaxBlockSize >= expectedBlockSize {
 		erasure.BuildTables()
-		firstReservation.Do(func() { bufferpool.Reserve(expectedBlockSize, getFirstBufferCount(runtime.Self.Role)) })
+		firstReservation.Do(func() { reserveFirstBuffers(runtime) })
 	}
 }
 
+func reserveFirstBuffers(runtime *service.Runtime) {
+	size := getSustainedSize(runtime.Network)
+	if size <= expectedBlockSize {
+		bufferpool.Reserve(expectedBlockSize, getFirstBufferCount(runtime.Self.Role))
+		return
+	}
+	// One square, or two decoders. Their hashes have expectedBlockSize for every larger block.
+	bufferpool.Reserve(size, 4)
+	bufferpool.Reserve(expectedBlockSize, 2)
+}
+
+func getSustainedSize(network *roster.Network) int {
+	return budget.GetMaxLoad(network).SustainedBlock.QuadrantSize()
+}
+
 // ReserveRemainingBuffers adds one buffer per second, so that the start is not delayed, until hasReceivedData.
+// For larger blocks, ReserveFirstBuffers has filled the pool.
 func ReserveRemainingBuffers(ctx context.Context, runtime *service.Runtime, hasReceivedData func() bool) {
-	if runtime.Network.MaxBlockSize < expectedBlockSize || hasRemainingReservation.Swap(true) {
+	if runtime.Network.MaxBlockSize < expectedBlockSize || getSustainedSize(runtime.Network) > expectedBlockSize || hasRemainingReservation.Swap(true) {
 		return
 	}
 	for count := getFirstBufferCount(runtime.Self.Role) + 1; count <= reservedBufferCount; count++ {

@@ -2,6 +2,7 @@ package blockcache
 
 import (
 	"runtime"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -50,4 +51,19 @@ func TestStorageNodeReusesItsBlockBuffersAtTheReferenceLoad(t *testing.T) {
 			t.Errorf("40 blocks allocated %d buffers beyond the reserved ones, expected at most %d", count, expectedCount)
 		}
 	})
+}
+
+func TestFirstBlockOfTheLargeLoadNeedsNoNewBuffer(t *testing.T) {
+	server := newTestRuntime(roster.RoleRelay)
+	server.Network.MaxBytesPerSecond = roster.LargeLimits.MaxBytesPerSecond
+	reserveFirstBuffers(server)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	geometry, _ := square.NewGeometry(square.MaxBlockLength)
+	for _, size := range slices.Repeat([]int{geometry.QuadrantSize(), geometry.QuadrantSize(), geometry.PlaneSize() - 2*geometry.QuadrantSize()}, 2) {
+		bufferpool.Allocate(size)
+	}
+	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc >= expectedBlockSize {
+		t.Errorf("the planes of a square allocated %d bytes, expected less than one buffer", after.TotalAlloc-before.TotalAlloc)
+	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/node/relay/peers"
 	"github.com/baltra/dasnet/internal/node/relay/rounds"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -20,7 +21,7 @@ var upState = peerState{incarnation: 1, firstHeardAt: 1, weight: lightproto.Full
 
 // newTestMonitor returns the monitor of relay 0, with all relays up.
 func newTestMonitor(relayCount int) *Monitor {
-	runtime := &service.Runtime{Config: service.Config{Logger: slog.New(slog.DiscardHandler), Network: &roster.Network{}}}
+	runtime := &service.Runtime{Config: service.Config{Logger: slog.New(slog.DiscardHandler), Network: &roster.Network{}}, Budgets: budget.NewAccounts(budget.Sizes{})}
 	runtime.Network.Relays = slices.Grow(runtime.Network.Relays, relayCount)[:relayCount]
 	return &Monitor{links: &peers.Links{Runtime: runtime, Rounds: rounds.NewScheduler(runtime, 0)}, relays: slices.Repeat([]peerState{upState}, relayCount), roundTrips: make([]roundTripMeter, relayCount), now: time.Minute}
 }

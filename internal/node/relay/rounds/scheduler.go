@@ -9,6 +9,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/base/bufferpool"
 	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/server/service"
 )
 
@@ -65,8 +66,8 @@ type Scheduler struct {
 	participants []Participant
 	queues       []frameQueue // By relay index.
 	// pendingSize counts the bytes of replies that await a step. Above maxPendingSize the step starts at once.
-	pendingSize    atomic.Int64
-	maxPendingSize int64
+	pendingSize    *budget.Account
+	maxPendingSize int
 
 	wakeUp                     chan struct{}
 	isStepRequested, isStepDue atomic.Bool
@@ -76,7 +77,7 @@ type Scheduler struct {
 func NewScheduler(runtime *service.Runtime, maxPendingSize int) *Scheduler {
 	return &Scheduler{
 		runtime: runtime, queues: make([]frameQueue, len(runtime.Network.Relays)),
-		maxPendingSize: int64(maxPendingSize), wakeUp: make(chan struct{}, 1),
+		pendingSize: runtime.Budgets.Get(budget.PendingReplies), maxPendingSize: maxPendingSize, wakeUp: make(chan struct{}, 1),
 	}
 }
 
@@ -101,9 +102,13 @@ func (s *Scheduler) StartStep() {
 	s.WakeUp()
 }
 
+func (s *Scheduler) isOverfull() bool {
+	return s.pendingSize.GetUsedSize() > min(s.maxPendingSize, s.pendingSize.GetLimit())
+}
+
 // AddPendingSize accounts for bytes that a participant holds for a later step. size is negative once they have left.
 func (s *Scheduler) AddPendingSize(size int) {
-	if s.pendingSize.Add(int64(size)) > s.maxPendingSize && size > 0 {
+	if s.pendingSize.AddUsedSize(size); size > 0 && s.isOverfull() {
 		s.StartStep()
 	}
 }
@@ -163,7 +168,7 @@ func (s *Scheduler) checkDeadlines(now Time) (hasDeadline bool) {
 
 func (s *Scheduler) takeStep(isTick, isHeartbeatTick bool) (writeCount int) {
 	s.isStepRequested.Store(false)
-	step := Step{IsTick: isTick, IsOverfull: s.pendingSize.Load() > s.maxPendingSize}
+	step := Step{IsTick: isTick, IsOverfull: s.isOverfull()}
 	for _, p := range s.participants {
 		p.QueueFrames(&step)
 	}
