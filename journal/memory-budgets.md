@@ -16,13 +16,13 @@ silent, which leaves 1,100 subscribers per relay. The live heap of the largest r
 | 80 | Everything else, apart from 70 MiB of goroutine stacks per 950 subscribers |
 
 The rest was garbage: `GOGC=50` lets a heap of 1.7 GiB reach 2.5. Evicted blocks were not recycled, so the cache alone made 32 MiB of garbage per block.
-Parity rows for late circuits had no bound, and could double the cache.
+Parity rows for late circuits had no bound, and could double the cache. Nor had the shards that an exit fetches, up to 900 MiB by count.
 
 ## Options
 
 | Option | Result |
 |---|---|
-| Shrink the budgets until all of them fit 2 GiB | Impossible. Those that only floods and recoveries fill have 1.3 GiB, and 1,100 subscribers 0.3 GiB |
+| Shrink the budgets until all of them fit 2 GiB | Impossible. Those that only floods and recoveries fill have 1.4 GiB, and 1,100 subscribers 0.3 GiB |
 | A fixed, smaller cache on relays | It would have to be 320 MiB always, although the rest is rarely full. Exits that trail lose their blocks |
 | A fixed runtime limit alone | Once a flood takes the live heap above it, the collector takes half of the CPU time |
 | The cache yields to the sum of the other accounts | Misses connections, circuits, pooled buffers and TLS, which have no account |
@@ -49,6 +49,8 @@ It found that the exit counted a square as four times its block. With 4 MiB bloc
 
 The sum leaves out the free list, which holds only what was counted while in use, and counts one decoder for two rare cases: one beyond the window, and one with full rows.
 With TLS it holds for the large load's 32 MiB blocks, and is up to 150 MiB higher for others.
+
+The sum does not cover the budgets of floods. When a wrong edit made one of them 2,240 MiB, only a relay test noticed, so their total now has a test too.
 
 ## Epochs
 

@@ -37,7 +37,6 @@ import (
 )
 
 const (
-	shardCacheRetention = 24 * time.Hour
 	// maxPrecedingSize bytes of queued replies keep a link of 1 Gbit/s busy while the exit computes the next ones for a failover.
 	maxPrecedingSize = 16 << 20
 	healthInterval   = 500 * time.Millisecond
@@ -94,7 +93,7 @@ func New(runtime *service.Runtime) (*Relay, error) {
 
 func newRelay(runtime *service.Runtime, limits limits) (*Relay, error) {
 	shards, err := shardstore.Open(filepath.Join(runtime.DataDirectory, "shards"), shardstore.Options{
-		Retention: min(shardCacheRetention, runtime.Network.Retention), Now: runtime.Now,
+		Retention: min(budget.RelayShardRetention, runtime.Network.Retention), Now: runtime.Now,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open shard cache: %w", err)

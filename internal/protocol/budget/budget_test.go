@@ -83,3 +83,26 @@ func TestSmallBlocksBoundTheRate(t *testing.T) {
 		t.Errorf("the load is %+v, expected 512 KiB/s and a burst of %d MiB", load, limits.BurstBlockCount)
 	}
 }
+
+// docs/deployment.md states this bound for the budgets that only floods, recoveries and catch-up fill.
+func TestOtherBudgetsOfARelayTotalAtMostOneAndAHalfGiB(t *testing.T) {
+	for _, network := range listTestNetworks() {
+		sizes, total := Derive(network, roster.RoleRelay), int64(0)
+		for _, share := range []Share{SavedRows, HistoricalBlocks, FetchedShards, MemberReplies, AnonymousReplies, RecoveryCells, Uploads, HeldReplies, Outboxes} {
+			total += int64(sizes[share])
+		}
+		if total > 1536*mebibyte {
+			t.Fatalf("the budgets total %d MiB for %+v, expected at most 1536", total/mebibyte, GetMaxLoad(network))
+		}
+	}
+}
+
+func TestEveryShareHasItsOwnName(t *testing.T) {
+	isUsed := map[string]bool{"": true}
+	for share := range shareCount {
+		if isUsed[share.String()] {
+			t.Errorf("share %d has the name %q, expected a distinct one", int(share), share)
+		}
+		isUsed[share.String()] = true
+	}
+}

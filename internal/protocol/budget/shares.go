@@ -35,6 +35,8 @@ const (
 
 	// ExitSquares wait for a round of a relay's exit, and as many are in a round. It holds five squares of 8 MiB blocks.
 	ExitSquares
+	// FetchedShards are held by an exit for the samples of blocks that have left its memory.
+	FetchedShards
 	// SendQueues and ReceiveWindows are those of server links.
 	SendQueues
 	ReceiveWindows
@@ -95,7 +97,8 @@ var shareNames = [shareCount]string{
 	SampledSquares: "sampled_squares", ParityRows: "parity_rows", ExitSquares: "exit_squares", ShardWrites: "shard_writes", Rebuilds: "rebuilds",
 	PendingBlocks: "pending_blocks", ExtendingBlocks: "extending_blocks", SendQueues: "send_queues", ReceiveWindows: "receive_windows",
 	MemberReplies: "member_replies", AnonymousReplies: "anonymous_replies", RecoveryCells: "recovery_cells", Uploads: "uploads",
-	HeldReplies: "held_replies", PendingReplies: "pending_replies", Bundles: "bundles", Outboxes: "outboxes",
+	HeldReplies: "held_replies", PendingReplies: "pending_replies", Bundles: "bundles", Outboxes: "outboxes", FetchedShards: "fetched_shards",
+	RepairedShards: "repaired_shards",
 }
 
 func (s Share) String() string { return shareNames[s] }
@@ -104,7 +107,7 @@ func (s Share) String() string { return shareNames[s] }
 func ListSharedShares() []Share {
 	return []Share{
 		Decoders, SavedRows, RecentBlocks, HistoricalBlocks, SampledSquares, ParityRows, ShardWrites,
-		SendQueues, RecoveryCells, Uploads, HeldReplies, PendingReplies, Outboxes,
+		SendQueues, RecoveryCells, Uploads, HeldReplies, PendingReplies, Bundles, Outboxes, FetchedShards,
 	}
 }
 
@@ -123,7 +126,7 @@ func Derive(network *roster.Network, role roster.Role) Sizes {
 	}
 	sizes[Decoders] = DispersalWindow
 	// A server receives up to 8/3 of the burst.
-	sizes[SavedRows] = clamp(load.BurstSize/3*10, 2*largestBlock, 5*largestBlock)
+	sizes[SavedRows] = clamp(min(load.BurstSize, 2*largestBlock)/3*10, 2*largestBlock, 5*largestBlock)
 	sizes[RecentBlocks] = getCacheSize(load, role)
 	sizes[HistoricalBlocks] = largestBlock
 	// Half of it holds the planes of four of the largest blocks.
@@ -134,8 +137,8 @@ func Derive(network *roster.Network, role roster.Role) Sizes {
 	if role == roster.RoleRelay {
 		sizes[HistoricalBlocks], sizes[ShardWrites] = 4*largestBlock, 4*largestBlock
 		sizes[SampledSquares], sizes[ExitSquares], sizes[Rebuilds] = 48*mebibyte, 240*mebibyte, largestBlock
-		sizes[ParityRows] = 3 * largestBlock
-		sizes[RecoveryCells], sizes[Uploads] = 192*mebibyte, 2240*mebibyte
+		sizes[ParityRows], sizes[FetchedShards] = 3*largestBlock, 8*largestBlock
+		sizes[RecoveryCells], sizes[Uploads] = 192*mebibyte, 256*mebibyte
 		sizes[HeldReplies], sizes[PendingReplies], sizes[Bundles], sizes[Outboxes] = HeldReplySize, 64*mebibyte, 192*mebibyte, OutboxSize
 	}
 	return sizes

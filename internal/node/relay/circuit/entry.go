@@ -10,6 +10,7 @@ import (
 	"github.com/baltra/dasnet/internal/node/relay/outbox"
 	"github.com/baltra/dasnet/internal/node/relay/peers"
 	"github.com/baltra/dasnet/internal/node/relay/rounds"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
@@ -34,7 +35,7 @@ type entry struct {
 	// departures holds the circuits of each node that has disconnected, until they are closed or have run out.
 	departures [][]*entryCircuit
 	// bundleSize counts the bytes of all bundles. bundledHeight is the height of the last one that was written.
-	bundleSize    int
+	bundleSize    *budget.Account
 	bundledHeight uint64
 	// unflushed holds the subscribers whose next write waits for a further block, the first of them since unflushedAt.
 	unflushed     map[*subscriber]struct{}
@@ -56,6 +57,7 @@ func newEntry(config *Config) *entry {
 	e := &entry{
 		Config: config, uncertifiedQuota: rate.NewLimiter(uncertifiedRate, uncertifiedBurst), middles: newHop[entryState](config, entryHop),
 		weightQuota:          rate.NewLimiter(rate.Every(weightInterval), 1),
+		bundleSize:           config.Runtime.Budgets.Get(budget.Bundles),
 		pendingSubscriptions: map[*subscriber]uint64{}, subscribers: map[*subscriber]struct{}{}, unflushed: map[*subscriber]struct{}{},
 		scheduled: map[header.Hash]int{}, announced: map[header.Hash]*announcedHeader{}, certifiedHeight: config.GetHead(),
 	}

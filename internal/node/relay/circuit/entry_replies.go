@@ -124,10 +124,10 @@ func (e *entry) extendBundle(c *entryCircuit, key blockKey, isCertified bool, re
 	c.repliedMask |= c.getHeightBit(key.height)
 	s := c.owner.subscriber
 	bundle := e.getBundle(s, key)
-	e.bundleSize -= cap(bundle.message)
+	e.bundleSize.Release(cap(bundle.message))
 	bundle.message, bundle.isCertified = lightproto.ExtendReplies(bundle.message, c.owner.clientID, reply), isCertified
-	e.bundleSize += cap(bundle.message)
-	if e.bundleSize > e.BundledSize {
+	e.bundleSize.AddUsedSize(cap(bundle.message))
+	if e.bundleSize.GetUsedSize() > min(e.BundledSize, e.bundleSize.GetLimit()) {
 		e.sendBundles(s, func(_ *subscriber, other *replyBundle) bool { return other == bundle })
 	}
 	return bundle
@@ -145,7 +145,7 @@ func (e *entry) getBundle(s *subscriber, key blockKey) *replyBundle {
 	bundle := &replyBundle{blockKey: key, addedTick: e.middles.tickCount}
 	bundle.buffer = bufferpool.Get(prefixSize + onion.ClassCount*(2+replies.ReplySize))
 	bundle.message = lightproto.Append(bundle.buffer.Bytes[:0], &replies)
-	e.bundleSize += cap(bundle.message)
+	e.bundleSize.AddUsedSize(cap(bundle.message))
 	s.bundles = append(s.bundles, bundle)
 	return bundle
 }
@@ -176,7 +176,7 @@ func (e *entry) queueBundles(s *subscriber, isSelected func(*subscriber, *replyB
 		if !isSelected(s, bundle) {
 			return false
 		}
-		e.bundleSize -= cap(bundle.message)
+		e.bundleSize.Release(cap(bundle.message))
 		if !bundle.isCertified && !e.announceTo(s, bundle.hash) {
 			e.Runtime.CountDrop("reply_invalid")
 			bundle.buffer.Release()

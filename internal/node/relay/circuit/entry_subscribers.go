@@ -88,7 +88,7 @@ func (s *subscriber) End(isDeparture bool) {
 		e.departures = append(e.departures, s.circuits)
 	}
 	for _, bundle := range s.bundles {
-		e.bundleSize -= cap(bundle.message)
+		e.bundleSize.Release(cap(bundle.message))
 		bundle.buffer.Release()
 	}
 	delete(e.pendingSubscriptions, s)

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/square"
 	"github.com/baltra/dasnet/internal/store/shardstore"
@@ -26,6 +28,7 @@ const (
 func (s *Server) serveFromFetchedShards(ctx context.Context, queue *jobQueue, block *blockJobs) {
 	geometry, isOld := block.header.Commitment.Geometry(), !s.IsRecent(block.header.Height)
 	loaders := slices.Repeat([]rowLoader{s.newCacheLoader(block.header)}, square.ShardCount)
+	var releaseMemory func()
 	for loadedMask := s.getCachedShards(block.header); ; {
 		missingMask := queue.readShardMask(block) &^ loadedMask
 		if missingMask == 0 {
@@ -33,6 +36,9 @@ func (s *Server) serveFromFetchedShards(ctx context.Context, queue *jobQueue, bl
 		}
 		if isOld {
 			s.oldFetches.chargeBytes(ctx, bits.OnesCount32(missingMask)*geometry.ShardSize())
+		}
+		if releaseMemory == nil {
+			releaseMemory = reserveShardMemory(ctx, s.runtime.Budgets.Get(budget.FetchedShards), geometry)
 		}
 		var fetches sync.WaitGroup
 		for mask := missingMask; mask != 0; mask &= mask - 1 {
@@ -48,9 +54,24 @@ func (s *Server) serveFromFetchedShards(ctx context.Context, queue *jobQueue, bl
 		return loaders[rowIndex/rowsPerShard](sampler, rowIndex)
 	}}
 	s.config.OldShare.RunWork(ctx, func() { s.serveJobs(block, source) })
+	if releaseMemory != nil {
+		releaseMemory()
+	}
 	if isOld {
 		s.chargeReplies(ctx, block)
 	}
+}
+
+// reserveShardMemory waits until account has room for all shards of a block, because later jobs may need any of them, or until ctx ends.
+func reserveShardMemory(ctx context.Context, account *budget.Account, geometry square.Geometry) (release func()) {
+	const pollInterval = 20 * time.Millisecond
+	size := square.ShardCount * geometry.ShardSize()
+	for !account.TryAcquire(size) {
+		if !timing.Sleep(ctx, pollInterval) {
+			return func() {}
+		}
+	}
+	return func() { account.Release(size) }
 }
 
 // fetchShard caches only an assigned shard, so that requests cannot enlarge the cache.
