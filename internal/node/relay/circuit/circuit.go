@@ -38,7 +38,8 @@ type Limits struct {
 func GetDefaultLimits(relayCount int, sizes budget.Sizes) Limits {
 	return Limits{
 		LinkCircuitCount: min(relayproto.MaxLinkCircuitCount, maxCircuitCount/relayCount),
-		WindowSize:       16 << 20, RoundSize: 44 << 20, SquareSize: sizes[budget.ExitSquares], BundledSize: sizes[budget.Bundles],
+		WindowSize:       budget.ReplyWindowSize, RoundSize: budget.ReplyRoundSize,
+		SquareSize: sizes[budget.ExitSquares], BundledSize: sizes[budget.Bundles],
 	}
 }
 

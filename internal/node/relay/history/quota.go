@@ -5,14 +5,11 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/baltra/dasnet/internal/protocol/budget"
 )
 
 const (
-	// networkFetchRate is the bytes per second that all exits together fetch without caching them. In a small roster,
-	// whose few exits often lack a class, that lets a light node catch up on 900 blocks of 8 MiB in 30 s.
-	networkFetchRate = 512 << 20
-	// exitFetchBurst lets one middle ask for one class of 32 blocks of 32 MiB without a delay.
-	exitFetchBurst = 640 << 20
 	// ShardFetchOverhead is the cost of one request to a storage node, in bytes.
 	ShardFetchOverhead = 16 << 10
 	// oldLinkRate is a fifth of a link of 1 Gbit/s.
@@ -30,7 +27,7 @@ type FetchLimit struct {
 
 // GetDefaultFetchLimit returns the limit of one of relayCount relays.
 func GetDefaultFetchLimit(relayCount int) FetchLimit {
-	return FetchLimit{BytesPerSecond: networkFetchRate / relayCount, BurstSize: exitFetchBurst, LinkRate: oldLinkRate}
+	return FetchLimit{BytesPerSecond: budget.NetworkFetchRate / relayCount, BurstSize: budget.ExitFetchBurst, LinkRate: oldLinkRate}
 }
 
 type fetchQuota struct {
