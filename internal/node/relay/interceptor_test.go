@@ -82,6 +82,10 @@ func (m interceptedMesh) Send(to roster.NodeID, kind transport.Kind, priority tr
 		if isDropped {
 			return true
 		}
+		// The frame that would start the heartbeat's write may be dropped.
+		if kind == relayproto.KindHeartbeat && m.interceptor.isDropping() {
+			priority = transport.PriorityHigh
+		}
 	}
 	return m.Mesh.Send(to, kind, priority, data...)
 }
@@ -106,6 +110,12 @@ func (i *interceptor) recordFrame(f frame) (isDropped bool) {
 	}
 	i.sent = append(i.sent, f)
 	return false
+}
+
+func (i *interceptor) isDropping() bool {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.shouldDrop != nil
 }
 
 // dropFrames drops the frames for which shouldDrop is true, until stopDropping.

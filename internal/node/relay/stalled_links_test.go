@@ -50,3 +50,20 @@ func TestDistantRelayThatIsSilentTowardAllIsFoundWithoutTheStallMargin(t *testin
 		}
 	})
 }
+
+// A backlog stretches the timeouts of replies, but a probe overtakes it.
+func TestSilentRelayIsFoundDuringABacklogAsFastAsWithoutOne(t *testing.T) {
+	const silentIndex = 5
+	runOverloadTest(t, func(t *testing.T, c *relaytest.Cluster, network *overloadedNetwork) {
+		network.certifyBlocks(4, 0, nil)
+		network.deliverPushes(len(network.blocks), len(network.blocks))
+		network.dropFrames(func(f frame) bool { return f.senderIndex == silentIndex })
+		for offset := range uint64(6) {
+			c.CertifyBlock(uint64(len(network.blocks)) + 1 + offset)
+			time.Sleep(500 * time.Millisecond)
+		}
+		if count := c.SumMetric("dasnet_relay_peers_unhealthy", c.Relays[:silentIndex]...); count != silentIndex {
+			t.Errorf("%d relays find relay %d down, expected %d", count, silentIndex, silentIndex)
+		}
+	})
+}

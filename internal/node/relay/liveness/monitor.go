@@ -85,9 +85,11 @@ type peerState struct {
 
 	// firstHeardAt and heardAt are the times of the first frame since the peer was down, and of the last.
 	firstHeardAt, heardAt rounds.Time
-	probe                 probe
-	isSilent              bool
-	pushes                pushTiming
+	// inStepAt is the last check at which the peer had been heard about as recently as half of the relays.
+	inStepAt rounds.Time
+	probe    probe
+	isSilent bool
+	pushes   pushTiming
 	faultHistory
 }
 

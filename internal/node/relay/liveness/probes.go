@@ -10,6 +10,8 @@ const (
 	// During a block, a peer is probed once it has been silent for blockSilence, stretched up to idleSilence.
 	// At any time it is probed once it has been silent for idleSilence longer than half of the relays.
 	blockSilence, idleSilence = 600 * time.Millisecond, rounds.HeartbeatInterval + time.Second
+	// It is also probed writeSpread after half of the relays were heard blockSilence later than it. Only busy cores stretch that.
+	writeSpread = 300 * time.Millisecond
 	// probeTimeout, stretched up to maxProbeTimeout, is the time in which a peer must answer a probe.
 	probeTimeout, maxProbeTimeout = 1200 * time.Millisecond, 6 * time.Second
 	// A block lasts from the pushes of half of the relays until deliveryMargin after its delivery, and at most maxBlockDuration without one.
@@ -85,7 +87,10 @@ func (m *Monitor) startProbes() (isWatching bool) {
 			continue
 		}
 		isWatched, silentSince := state.isUp() && state.heardAt < period.endsAt, max(state.heardAt, period.startsAt)
-		if isWatched && (m.now-silentSince >= silence || quorumHeardAt-silentSince >= relativeSilence) || quorumHeardAt-state.heardAt > idleSilence {
+		if quorumHeardAt-silentSince < relativeSilence {
+			state.inStepAt = m.now
+		}
+		if isWatched && (m.now-silentSince >= silence || m.now-state.inStepAt >= writeSpread) || quorumHeardAt-state.heardAt > idleSilence {
 			m.startProbe(index)
 		}
 		isWatching = isWatching || isWatched
