@@ -91,7 +91,7 @@ type RequestOptions struct {
 	MaxSize int
 	// Public admits anonymous readers as well as roster members.
 	Public bool
-	// IsBulk makes anonymous readers' requests wait for their share of the link and the CPU. See readerQuota.
+	// IsBulk makes the requests of anonymous readers and of storage nodes wait for their share of the link and the CPU. See readerQuota.
 	IsBulk bool
 	// Wait, if set, delays the handler without occupying one of the slots of handlers. It must return when ctx
 	// ends. A link has one waiting request at most: the next one ends ctx, and the earlier one is then answered.
