@@ -43,10 +43,13 @@ Each figure is one run, in ms until the median relay has the certificate.
 The slow nodes need 2,070 ms to receive the last block of the burst, so that row is within 12% of its limit. On separate machines the blocks of the outage are certified after 1.3 to 1.5 s, instead of 7.4.
 That run also had [the pacer](pacing.md), and the reference load was not run on separate machines with these changes.
 
+`benchmarks/slow-survivors` has the first case with 26 real servers. From 52ce715 to the build with all of these changes, the worst p99 fell from 1.57 to 0.74 s with a third dead,
+and from 5.55 to 2.02 s in the burst. These are single runs at load averages of 250 and 94, in which the emulated links are the limit.
+
 **The queue costs even machines 60 to 100 ms of the certificate,** and more in the block after an outage. Part of it is the relays' precedence, which gains them only up to 45 ms, because the producer's link
 and their own bound them too. It stays, because the samples take 0.1 to 0.4 s longer than the certificate at the large load, and because nothing else measures a slow uplink.
 
-Two changes were not measured alone. Small replies have high priority. Rows of later blocks no longer extend a stall timeout, which matters for forwarders that answer echoes and withhold their rows.
+Three changes were not measured alone. Small replies have high priority. One core decodes one block at a time. Rows of later blocks no longer extend a stall timeout, which matters for forwarders that answer echoes and withhold their rows.
 
 ## Who measures
 
