@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/node/producer/blocklog"
+	"github.com/baltra/dasnet/internal/node/producer/sequencer"
 	"github.com/baltra/dasnet/internal/node/storage/storagetest"
 	"github.com/baltra/dasnet/internal/square"
 )
@@ -208,6 +209,8 @@ func TestCertifiedBlockThatServersLostGetsItsReceiptOnlyAfterANewDispersal(t *te
 		f.eraseServers(f.listServers(0, 6)...)
 		f.WaitUntilReady(f.Storage...)
 		if f.setup.route.isBlob { // A retry cannot supply its block.
+			f.submitWithKey("block", "key", http.StatusServiceUnavailable, 1)
+			time.Sleep(sequencer.LostBlockTimeout) // Light nodes may rebuild it until then.
 			f.submitWithKey("block", "key", http.StatusServiceUnavailable, 0)
 			f.submitWithKey("block", "key", http.StatusOK, 2)
 			if blobs := f.readBlobs(2, "alt-da"); len(blobs) != 1 {

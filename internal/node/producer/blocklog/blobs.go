@@ -2,6 +2,7 @@ package blocklog
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"time"
@@ -15,11 +16,7 @@ func (l *Log) ReceiveBlobBlock(ctx context.Context, parts ...[]byte) (*Upload, e
 	for index, part := range parts {
 		readers[index], length = bytes.NewReader(part), length+len(part)
 	}
-	upload, err := l.ReceiveUpload(ctx, Source{io.MultiReader(readers...), int64(length), func(time.Time) error { return nil }})
-	if err == nil {
-		upload.Format = header.PayloadBlobs
-	}
-	return upload, err
+	return l.receiveUpload(ctx, Source{io.MultiReader(readers...), int64(length), func(time.Time) error { return nil }}, header.PayloadBlobs)
 }
 
 // FindByID returns the unexpired block of id, or nil.
@@ -30,4 +27,12 @@ func (l *Log) FindByID(id ID) *Block {
 		return block
 	}
 	return nil
+}
+
+// MarkLost records that the servers lack a certified block, and returns the time since the first such call.
+func (l *Log) MarkLost(block *Block) time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	block.lostAt = cmp.Or(block.lostAt, time.Now())
+	return time.Since(block.lostAt)
 }

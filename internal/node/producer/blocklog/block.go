@@ -68,6 +68,7 @@ type Block struct {
 	lease *service.Lease // of a pending block
 	// expiresAt applies to every state but StatePending.
 	expiresAt time.Time
+	lostAt    time.Time // see Log.MarkLost
 	// waiterCount submissions wait for the receipt. See Log.AddWaiter.
 	waiterCount int
 	// sendingOffsets has an element for each call of MarkDelivered in progress.

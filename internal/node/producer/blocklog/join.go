@@ -92,7 +92,7 @@ func (l *Log) renewLocked(block *Block) {
 }
 
 func (l *Log) hasBytes(block *Block, upload *Upload) bool {
-	if length := l.GetSnapshot(block).Header.Commitment.BlockLength; length != 0 && length != len(upload.data) || block.Format != upload.Format {
+	if length := l.GetSnapshot(block).Header.Commitment.BlockLength; length != 0 && length != len(upload.data) || block.Format != upload.format {
 		return false
 	}
 	return l.hasCommitment(block, upload.getCommitment(block.Term))

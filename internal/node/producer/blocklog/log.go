@@ -208,7 +208,7 @@ func (l *Log) leaseBytes(ctx context.Context, lease *service.Lease, size int) er
 func (l *Log) Append(upload *Upload, epoch uint32, term uint64, key header.KeyDigest) (*Block, error) {
 	l.mutex.Lock()
 	l.lastHeight++
-	block := &Block{ID: ID{Height: l.lastHeight}, Epoch: epoch, Term: term, Format: upload.Format, SignedAt: time.Now(), key: key, state: StatePending, lease: upload.lease, hasFile: true}
+	block := &Block{ID: ID{Height: l.lastHeight}, Epoch: epoch, Term: term, Format: upload.format, SignedAt: time.Now(), key: key, state: StatePending, lease: upload.lease, hasFile: true}
 	l.mutex.Unlock()
 	unsigned := l.buildHeader(block, upload.Commitment)
 	block.Hash = unsigned.Hash()

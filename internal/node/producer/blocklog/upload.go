@@ -30,8 +30,8 @@ type Source struct {
 type Upload struct {
 	// Commitment is that of a new header. The caller sets it before it passes the Upload to the Log.
 	Commitment square.Commitment
-	Format     header.PayloadFormat
 
+	format             header.PayloadFormat
 	log                *Log
 	lease              *service.Lease
 	scratch            *bufferpool.Buffer
@@ -49,6 +49,10 @@ type Upload struct {
 
 // ReceiveUpload reads a block. Its file may still be syncing on return. The caller must call Upload.Release.
 func (l *Log) ReceiveUpload(ctx context.Context, request Source) (*Upload, error) {
+	return l.receiveUpload(ctx, request, header.PayloadRaw)
+}
+
+func (l *Log) receiveUpload(ctx context.Context, request Source, format header.PayloadFormat) (*Upload, error) {
 	declaredLength, maxLength := request.DeclaredLength, l.GetMaxBlockSize()
 	if declaredLength > int64(maxLength) {
 		return nil, fmt.Errorf("%w: %d bytes exceed the network's maximum of %d", ErrTooLarge, declaredLength, maxLength)
@@ -57,6 +61,7 @@ func (l *Log) ReceiveUpload(ctx context.Context, request Source) (*Upload, error
 		return nil, ErrEmpty
 	}
 	u := &Upload{
+		format:  format,
 		log:     l,
 		lease:   l.budget.NewLease(),
 		chunks:  make(chan []byte, maxLength/uploadChunkSize+1),
@@ -146,24 +151,27 @@ func (u *Upload) fillBuffer(request Source) (isComplete bool, err error) {
 	}
 }
 
+// writeFile syncs only a raw block. After a power loss an election replaces the file of a block of blobs, or
+// leaves it out, so that file need not reach the disk before its certificate deletes it.
 func (u *Upload) writeFile(file *os.File) {
 	defer close(u.written)
 	var err error
-	offset := 0
+	offset, needsSync := 0, u.format == header.PayloadRaw
 	for chunk := range u.chunks {
 		if err == nil {
-			_, err = file.Write(chunk)
-			startWriteback(file, offset, len(chunk))
+			if _, err = file.Write(chunk); needsSync {
+				startWriteback(file, offset, len(chunk))
+			}
 			offset += len(chunk)
 		}
 	}
-	if err == nil {
+	if err == nil && needsSync {
 		err = file.Sync()
 	}
 	u.writeErr = errors.Join(err, file.Close())
 }
 
-// WaitForSync returns nil once the file's content is durable.
+// WaitForSync returns nil once writeFile has succeeded.
 func (u *Upload) WaitForSync() error {
 	if <-u.written; u.writeErr != nil {
 		return fmt.Errorf("%w: %w", ErrDisk, u.writeErr)

@@ -34,8 +34,6 @@ const (
 	// pruneInterval is the number of files that are written between two calls of pruneFiles.
 	pruneInterval     = 64
 	loadRetryInterval = time.Second
-	// lostBlockTimeout is the time within which the network rebuilds any available block.
-	lostBlockTimeout = 30 * time.Second
 )
 
 // indexStore supplies the indexes of the log's blocks. Its files are only a cache of what the servers have, so none is synced.
@@ -107,7 +105,7 @@ func (s *indexStore) listRecentBlocks() []*blocklog.Block {
 }
 
 // loadIndexes calls accept, concurrently, with the index of each block. It returns when it has all, when ctx ends, or when the servers
-// have lacked the remaining ones for lostBlockTimeout although two thirds of the storage nodes were connected, and no absent one can have them.
+// have lacked the remaining ones for sequencer.LostBlockTimeout although two thirds of the storage nodes were connected, and no absent one can have them.
 func (s *indexStore) loadIndexes(ctx context.Context, blocks []*blocklog.Block, accept func(blocklog.ID, blob.Index)) {
 	var failingSince time.Time
 	for delay := time.Duration(0); len(blocks) > 0 && timing.Sleep(ctx, delay); delay = loadRetryInterval {
@@ -135,7 +133,7 @@ func (s *indexStore) loadIndexes(ctx context.Context, blocks []*blocklog.Block, 
 		}
 		if failingSince.IsZero() || len(blocks) < previousCount || !s.sequencer.IsReady() {
 			failingSince = time.Now()
-		} else if time.Since(failingSince) >= lostBlockTimeout && s.areLost(ctx, blocks) {
+		} else if time.Since(failingSince) >= sequencer.LostBlockTimeout && s.areLost(ctx, blocks) {
 			s.logger.Error("the servers have lost blocks of blobs, so a retry of one of those blobs adds it again", "block_count", len(blocks), "error", err)
 			return
 		}

@@ -56,25 +56,10 @@ func (s *Sequencer) AppendBlobBlock(term Term, requiredLength int, seal func(adm
 	defer a.releaseSquare()
 	// A key makes every later term adopt the block. It is random, so no raw submission can name it.
 	a.key = header.HashKey(rand.Text())
-	if err := a.extendUpload(ctx); err != nil {
-		return nil, err
+	if block, err := a.startBlock(ctx, term.tenure); block != nil || err != nil {
+		return block, err
 	}
-	start := time.Now()
-	if err := a.upload.WaitForSync(); err != nil {
-		return nil, err
-	}
-	if err := s.pacer.takeTokens(ctx, len(a.upload.Data())); err != nil {
-		return nil, err
-	}
-	block, err := a.appendBlock(term.tenure)
-	if err != nil {
-		return nil, err
-	} else if block == nil {
-		return nil, errTermEnded
-	}
-	s.host.ObserveStage("persist", time.Since(start))
-	a.disperseNewBlock(block)
-	return block, nil
+	return nil, errTermEnded
 }
 
 // DeliverBlobReceipt returns nil once a blob's receipt is marked as sent. requestCtx ends when the client disconnects.
@@ -85,10 +70,8 @@ func (s *Sequencer) DeliverBlobReceipt(requestCtx context.Context, request Deliv
 	block := request.Block
 	defer s.log.AddWaiter(block)()
 	request.IsNew = request.IsNew && !block.IsRestored
-	// Only a term shows whether a later allocation has left the block out. The last block of an epoch may see no further one.
-	running := s.findEpoch(block.Epoch)
-	isAtEpochEnd := !block.IsRestored && running != nil && !running.hasEnded() && !running.hasFreeHeight()
-	if isSent, _ := s.log.CheckReceipt(block, request.Offset); !isSent && !isAtEpochEnd {
+	// Only a term shows whether a later allocation has left the block out.
+	if isSent, _ := s.log.CheckReceipt(block, request.Offset); !isSent && !request.IsNew {
 		if _, err := s.WaitForTerm(ctx); err != nil {
 			return err
 		}

@@ -19,6 +19,8 @@ import (
 const (
 	windowPollInterval  = 20 * time.Millisecond
 	lookupRetryInterval = 250 * time.Millisecond
+	// LostBlockTimeout is the time within which the network rebuilds any available block.
+	LostBlockTimeout = 30 * time.Second
 )
 
 // Delivery is a submission that has a block, and waits for its receipt.
@@ -215,7 +217,7 @@ func (d *delivery) findConflict(ctx context.Context) (conflict, err error) {
 func (d *delivery) disperseAgain(ctx context.Context, certified header.Header) (err error) {
 	data := d.data
 	if d.Block.Format == header.PayloadBlobs {
-		if data, err = d.epoch.fetcher.FetchBlock(ctx, certified); err != nil && d.epoch.fetcher.IsLost(ctx, d.Block.Hash) {
+		if data, err = d.epoch.fetcher.FetchBlock(ctx, certified); err != nil && d.epoch.fetcher.IsLost(ctx, d.Block.Hash) && d.log.MarkLost(d.Block) >= LostBlockTimeout {
 			return fmt.Errorf("the servers have lost it: %w", err)
 		}
 	}

@@ -40,6 +40,7 @@ type admission struct {
 	extended *square.Square // see extendUpload
 	// extendedBytes is the share of Sequencer.extendingBytes that extended holds.
 	extendedBytes int64
+	hasTokens     bool
 }
 
 // Submit receives a block and returns nil once its receipt may be sent. ctx ends when the client disconnects.
@@ -131,10 +132,19 @@ func (a *admission) admitUpload(ctx context.Context, timeout *time.Timer) (block
 	if err := a.waitUntilFirst(ctx, queued); err != nil {
 		return nil, false, err
 	}
-	if block, isNew, err = a.assignHeight(ctx); isNew {
-		a.disperseNewBlock(block) // The next block waits in the queue, so blocks are dispersed in order of height.
+	for {
+		current, err := a.waitForTenure(ctx)
+		if err != nil {
+			return nil, false, err
+		}
+		// An earlier submission or a later term may have given it a height meanwhile.
+		if block, err := a.log.Join(a.upload, a.key); block != nil || err != nil {
+			return block, false, err
+		}
+		if block, err := a.startBlock(ctx, current); block != nil || err != nil {
+			return block, err == nil, err
+		}
 	}
-	return block, isNew, err
 }
 
 // disperseNewBlock leaves the block to runRetries while no witness quorum is connected.
@@ -208,38 +218,32 @@ func (a *admission) releaseSquare() {
 	}
 }
 
-// assignHeight gives the submission the next height, unless an earlier submission or a later term has given it one.
-// Only the first submission of the pacer's queue calls it.
-func (a *admission) assignHeight(ctx context.Context) (block *blocklog.Block, isNew bool, err error) {
+// startBlock gives the upload the next height and disperses it. It returns neither a block nor an error if the tenure has ended.
+// Only the first block of the pacer's queue calls it, so blocks are dispersed in order of height.
+func (a *admission) startBlock(ctx context.Context, current *tenure) (*blocklog.Block, error) {
+	if err := a.extendUpload(ctx); err != nil {
+		return nil, err
+	}
 	start := time.Now()
-	if err := a.upload.WaitForSync(); err != nil {
-		return nil, false, err
-	}
+	err := a.upload.WaitForSync()
 	syncDuration := time.Since(start)
-	for hasTokens := false; ; hasTokens = true {
-		current, err := a.waitForTenure(ctx)
-		if err != nil {
-			return nil, false, err
-		}
-		if block, err := a.log.Join(a.upload, a.key); block != nil || err != nil {
-			return block, false, err
-		}
-		if err = a.extendUpload(ctx); err == nil {
-			err = a.waitForWindow(ctx)
-		}
-		if err == nil && !hasTokens {
-			err = a.pacer.takeTokens(ctx, len(a.upload.Data()))
-		}
-		if err != nil {
-			return nil, false, err
-		}
-		start = time.Now()
-		if block, err := a.appendBlock(current); block != nil || err != nil {
-			// The stage covers only the part that receiving and extending did not overlap.
-			a.host.ObserveStage("persist", syncDuration+time.Since(start))
-			return block, err == nil, err
-		}
+	if err == nil {
+		err = a.waitForWindow(ctx)
 	}
+	if err == nil && !a.hasTokens {
+		err, a.hasTokens = a.pacer.takeTokens(ctx, len(a.upload.Data())), true
+	}
+	if err != nil {
+		return nil, err
+	}
+	start = time.Now()
+	block, err := a.appendBlock(current)
+	if block != nil {
+		// The stage covers only the part that receiving and extending did not overlap.
+		a.host.ObserveStage("persist", syncDuration+time.Since(start))
+		a.disperseNewBlock(block)
+	}
+	return block, err
 }
 
 // appendBlock returns neither a block nor an error if the tenure has ended.
