@@ -39,6 +39,26 @@ and those hold 16 shards. The argument fails only if two passes over all servers
 `TestKeyGivesOneBlobAcrossAFailover` stalls the incumbent at 5 moments with 3 sets of reachable servers, lets it resume, and fails back. In a devnet with a killed and a paused
 producer and a third of the storage nodes down, 2,642 blobs read back exactly once.
 
+That argument was wrong for a block that already had a receipt. With a third of the disks old and a signer down, its shards are missing too, and its certificate can be on none of the running servers.
+`TestElectionKeepsABlockOfBlobsWhoseCertificateAndShardsAreHidden` gave its key receipts for heights 1 and 2. Leaving a block out now needs proof:
+
+| Proof | Result |
+|---|---|
+| 2f + 1 storage nodes lack its shards, or all have answered | Safe, but impossible with a full third down. Every failover in the middle of a block would then stop all blobs |
+| The certificate goes to a witness quorum before a receipt | Another round to every server for each block |
+| **The first, or f + 1 storage nodes have run since the block's term began and have not verified it** | Chosen. A node that has not restarted has no old disk. It needs one number and one bit per header in the report, and no read |
+
+Without a proof the block keeps its height. The producer then resigns every 10 s, so the election stays the only place that frees such keys. That also ends the 503s of a corrupt pending file,
+and the 30 s rule no longer applies to an uncertified block, which a returning producer could have completed.
+
+## One receipt path
+
+Blobs first had a confirmation of their own, made once per block, which marked the block as delivered before any reply. After a loss of all disks, a restored producer then gave a frame
+its first receipt for a height that had another block. A late first receipt did not restart the retention either. The tests had missed it, because their helper had been moved off `/put` when that began to pack frames.
+
+Moving the mark behind the reply would have fixed only a block with one blob. The missing invariant is per receipt: it repeats one that this disk has sent, or servers have confirmed it since its request arrived.
+The receipt file therefore lists the offsets that were answered, concurrent blobs share a write and a check, and a raw block is the case of offset 0. The twelve tests now run on four routes.
+
 ## A lost height
 
 A raw block whose height is lost moves to a new one. A block of blobs does not, because its blobs would then follow later ones of their namespaces. Its requests get 503.

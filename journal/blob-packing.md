@@ -90,3 +90,25 @@ One op-batcher sends a frame of 1 MB every 82 ms without delays, every 150 ms ov
 With a load average of 600 these were 122, 268 and 588 ms. It cannot overlap requests, because it posts commitments in the order of their replies, and packing makes those simultaneous.
 So its limit is one frame per certification, and with the default limits one per 2 s. Asking relays for the joint certificate beside the storage certificate would save one of about five
 round trips, but only on networks with an interval below 0.6 s, so it was not built.
+
+That saving was a wrong guess. The joint certificate forms when the producer gets the storage certificate, so the earliest reply comes half a round trip later, and polls that started earlier would on average be no sooner than today's one.
+Only a push from a relay gains that half. It is not built.
+
+## The large load
+
+A wallet gets 30.7 KB per block of 32 MiB, so 16 KiB/s allows one block per 1.87 s. Blocks that are not full are sealed at the roster's sustained rate, so that rate must be the load's, and the peak must come from the burst:
+`1900ms`, `17MiB`, 12 blocks and `384MiB`. With `500ms` the same tenants would get blocks of 8 MiB, and a wallet 37 KiB/s. A sustained 32 MiB/s needs a roster of its own.
+
+That showed a flaw. Sixteen tenants always have a blob waiting, so every block token was spent as it arrived, and the burst served only once.
+
+| Option | Result |
+|---|---|
+| Seal a partial block only while the bucket is full | Rejected above: 12 s after a restart |
+| Always wait two intervals | It halves an op-batcher's rate |
+| **Wait up to 1.5 intervals while more than one block of the burst is spent** | Chosen. A third of the rate refills the burst |
+
+A block of blobs now also enters the pacer's queue behind its first block, not its last. Behind six raw blocks a blob waited 12 s, and now 2 s.
+
+On separate machines the first row of 32 MiB left 44 to 45 ms after the sealing: 24 ms to extend, 2 to 7 ms for the disk, and the rest for two copies. That is 1.3% of the target, so the copies stay.
+The fsync was short there, but a disk of 125 MB/s needs 270 ms for it (calculated), and a contended one took 250 ms for the two fsyncs of even a small block. A block of blobs now syncs only its name.
+The price is that a power loss in its two seconds of flight can leave its height unused, as a failover does.

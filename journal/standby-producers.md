@@ -69,3 +69,17 @@ Term records had been signed for the network ID alone, which all epochs share, s
 
 At first every handover sealed all retained epochs again. `roster-change` showed the cost: blocks stopped for 7 s until half of a roster that had retired two epochs earlier came back.
 A process now adopts each epoch once, and reads one that is sealed already from whichever servers answer within 3 s.
+
+## A failover with 32 MiB in flight
+
+On separate machines in three sites, with 50 storage nodes, 32 relays and 25,000 wallets, a pause in the middle of a raw block cost that block 13.0 s for the typical verdict and 15.3 s for the slowest 1%.
+The standby accepted blocks after 6.3 s, but dispersed the retry of that block 2.9 s later: the loop of retries first looked for its certificate on every server, behind three newer blocks.
+
+| Change | Gain |
+|---|---|
+| The retry that supplies an inherited block disperses it, unless the election saw a certificate | About 2.5 s there. With the next row, 9.4 to 6.6 s for the slowest 1% on one machine with 12 and 6 servers (one run each) |
+| The 0.4 s per lower index does not count the incumbent | 0.4 s |
+| The lookup of the latest heights runs during the survey | A round trip, and its grace period of 1 s if any server is silent (calculated) |
+| An election does not try to read a block of blobs that provably has no certificate | Two lookups and two failed reads |
+
+The 3 s of silence before a vacancy stay, because a shorter time turns pauses into failovers.

@@ -68,3 +68,37 @@ The cost of both changes, from alternating runs of `dasnet devnet --storage 60 -
 
 Linux's `/dev/null` accepts writes and fails `fsync`. A symbolic link to it in place of a shard file, the signing record or the certificate log
 therefore stops a correct node and not one that omits the call, without a hook in the code. Passing it as a directory covers that fsync, but not which directories a caller passes.
+
+## One round for a mixed quorum
+
+With a third of 200 storage nodes down, the producer and four aggregators each asked every server twice per block. That was 690 requests and half of the producer's time in a burst,
+and with a third of the relays down as well it needed every remaining relay twice.
+
+| Option | Result |
+|---|---|
+| One round under a lease | It rests on clocks |
+| Aggregators collect signed witness statements, and the producer verifies one signature | Its work would be constant. But a malicious aggregator would then decide the order of the two rounds, on which the argument rests, and every server signs twice more per block. Not built |
+| Each reply carries the incarnations of all servers that have caught up from the replier | One round, but 328 numbers per reply, which must themselves survive restarts |
+| **Each reply carries only the count of those catch-ups** | Chosen. One round suffices if no member's count or incarnation has changed since an answer from before the round. Otherwise the second round runs as before |
+
+A restart thus pays for the second round, once, and not every block. The model has the rule: it is safe in 31,586,020 states, and a violation appears at once if catch-ups are not counted.
+40,000 random runs did not find that violation, so the quick check is exhaustive instead, over the 137,078 states in which the election follows the quorum.
+
+One round leaves a round trip of slack before the votes, which pays for two further changes. Each server has one request in flight, and the next carries every waiting header.
+And aggregators take the producer's announcement, so their own early rounds are deleted. They would have gained nothing from the count, because a node aggregates too rarely to know its peers' counts.
+Requests are not cancelled at the quorum any more: the slowest third of the relays would never have a known count, and each first appearance of one would cost a second round.
+
+60 storage nodes and 48 relays, round trips of 100 ms, 256 KiB, one run each. The machine's load average was 230, so only counts are given:
+
+| Per block | Before | After |
+|---|---|---|
+| A third of the storage nodes down: the producer's witness requests; its packets in and out | 181; 250 | 91; 181 |
+| ... a storage node's witness requests | 26 | 6.6 |
+| Five blocks at once: the producer's witness requests | 226 | 75 |
+| A third of the relays down as well | 131 | 65 |
+| Round trips until a receipt, in simulated time | 4 | 3, and 4 for the first block |
+
+The count gives the halving, and the shared requests the step from 91 to 75. The producer still sends one request to each server and one announcement to each relay per block while a full third is down.
+With a quarter of 48 storage nodes and 16 relays silent it sent none.
+
+My first marker for a catch-up's request was the empty range from 1 to 0, which relays already use to poll the pruned height. The counts never stood still, and only the test of round trips noticed.

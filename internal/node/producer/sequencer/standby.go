@@ -12,10 +12,15 @@ import (
 	"github.com/baltra/dasnet/internal/node/producer/blocklog"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/server/term"
 )
 
-const surveyInterval = 500 * time.Millisecond
+const (
+	surveyInterval = 500 * time.Millisecond
+	// slowSurveyDuration exceeds the two round trips in which a survey finds an active producer.
+	slowSurveyDuration = 750 * time.Millisecond
+)
 
 // ErrStandby refuses a submission while another producer is active.
 var ErrStandby = errors.New("this producer is a standby")
@@ -71,21 +76,43 @@ func (s *Sequencer) checkStandbyIn(next *epochSequencer) error {
 	return nil
 }
 
-// findVacancy is term.Candidate.FindVacancy for a producer that could work.
-func (s *epochSequencer) findVacancy(ctx context.Context) (*term.Vacancy, error) {
-	if err := s.witnesses.CheckLinks(); err != nil {
-		return nil, err
-	}
-	vacancy, err := s.candidate.FindVacancy(ctx, *cmp.Or(s.incumbent.Load(), &roster.NodeID{}))
-	if err == nil {
-		err = s.candidate.CheckDisk()
-	}
-	return vacancy, err
+// opening is what a producer needs before it claims a term.
+type opening struct {
+	vacancy *term.Vacancy
+	// latest proves a start quorum, so that a process without one supersedes no term.
+	latest retrieval.Latest
 }
 
-// runStandby follows incumbent and its successors, and returns the first other result of findVacancy.
+// findOpening fails with a *term.IncumbentError while another producer is active. It looks up the latest heights during a slow survey.
+func (s *epochSequencer) findOpening(ctx context.Context) (opening, error) {
+	if err := s.witnesses.CheckLinks(); err != nil {
+		return opening{}, err
+	}
+	var latest retrieval.Latest
+	var lookupErr error
+	var lookup sync.WaitGroup
+	defer lookup.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	isVacant := make(chan struct{})
+	lookup.Go(func() {
+		timing.WaitForSignalOrTimeout(ctx, isVacant, slowSurveyDuration)
+		if lookupErr = ctx.Err(); lookupErr == nil {
+			latest, lookupErr = s.findLatest(ctx)
+		}
+	})
+	vacancy, err := s.candidate.FindVacancy(ctx, *cmp.Or(s.incumbent.Load(), &roster.NodeID{}))
+	if err = cmp.Or(err, s.candidate.CheckDisk()); err != nil {
+		return opening{}, err
+	}
+	close(isVacant)
+	lookup.Wait()
+	return opening{vacancy, latest}, lookupErr
+}
+
+// runStandby follows incumbent and its successors, and returns the first other result of findOpening.
 // Meanwhile it completes the blocks of its own earlier terms that the incumbent has kept.
-func (s *epochSequencer) runStandby(ctx context.Context, incumbent roster.NodeID) (*term.Vacancy, error) {
+func (s *epochSequencer) runStandby(ctx context.Context, incumbent roster.NodeID) (opening, error) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -106,12 +133,12 @@ func (s *epochSequencer) runStandby(ctx context.Context, incumbent roster.NodeID
 			tasks.Go(func() { s.recordHead(ctx) })
 		}
 		if !timing.Sleep(ctx, surveyInterval) {
-			return nil, ctx.Err()
+			return opening{}, ctx.Err()
 		}
-		vacancy, err := s.findVacancy(ctx)
+		found, err := s.findOpening(ctx)
 		active, isActive := errors.AsType[*term.IncumbentError](err)
 		if !isActive {
-			return vacancy, err
+			return found, err
 		}
 		incumbent = active.Incumbent
 	}

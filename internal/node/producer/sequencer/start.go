@@ -110,17 +110,13 @@ func (s *epochSequencer) waitForTerm(ctx context.Context) *heldTerm {
 	logLimit := rate.Sometimes{Interval: 10 * time.Second}
 	var offerDeadline, yieldDeadline time.Time
 	for delay := time.Duration(0); timing.Sleep(ctx, delay); delay = electionInterval/2 + rand.N(electionInterval) {
-		vacancy, err := s.findVacancy(ctx)
+		found, err := s.findOpening(ctx)
 		if active, isActive := errors.AsType[*term.IncumbentError](err); isActive {
-			vacancy, err = s.runStandby(ctx, active.Incumbent)
+			found, err = s.runStandby(ctx, active.Incumbent)
 			offerDeadline = time.Now() // The incumbent has waited.
 		}
-		var latest retrieval.Latest
-		if err == nil {
-			latest, err = s.findLatest(ctx)
-		}
 		// A network whose disks were all erased looks like a new one until light nodes have returned.
-		if err == nil && s.runtime.Network.FirstHeight == 0 && s.log.GetLastHeight() == 0 && s.getNetworkHeight(latest) == 0 {
+		if err == nil && s.runtime.Network.FirstHeight == 0 && s.log.GetLastHeight() == 0 && s.getNetworkHeight(found.latest) == 0 {
 			if offerDeadline = cmp.Or(offerDeadline, time.Now().Add(offerTimeout+time.Duration(s.runtime.Self.Index)*offerTimeoutStep)); time.Now().Before(offerDeadline) {
 				s.setReadiness(errAwaitingOffers)
 				timing.Sleep(ctx, min(heightPollInterval, time.Until(offerDeadline)))
@@ -134,7 +130,7 @@ func (s *epochSequencer) waitForTerm(ctx context.Context) *heldTerm {
 		}
 		if err == nil {
 			var current *heldTerm
-			if current, err = s.runElection(ctx, vacancy, latest); err == nil {
+			if current, err = s.runElection(ctx, found.vacancy, found.latest); err == nil {
 				return current
 			}
 		}
@@ -147,7 +143,6 @@ func (s *epochSequencer) waitForTerm(ctx context.Context) *heldTerm {
 	return nil
 }
 
-// findLatest precedes each election, so that a process without a start quorum supersedes no term.
 func (s *epochSequencer) findLatest(ctx context.Context) (retrieval.Latest, error) {
 	latest, err := s.fetcher.FindLatestWithQuorum(ctx, s.checkStartQuorumForDisk)
 	if err != nil {
