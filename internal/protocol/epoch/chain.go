@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -87,7 +88,10 @@ func (c *Chain) ExportRoot() *roster.Network {
 }
 
 // Extend verifies link and returns the chain that ends with it. It returns c itself if c has that link already.
-func (c *Chain) Extend(link *Link) (*Chain, error) {
+func (c *Chain) Extend(link *Link) (*Chain, error) { return c.ExtendAnnounced(link, nil) }
+
+// ExtendAnnounced is Extend after VerifySummary has accepted verifiedSummary for the latest epoch. It does not verify those signatures again.
+func (c *Chain) ExtendAnnounced(link *Link, verifiedSummary []byte) (*Chain, error) {
 	previous := c.Latest()
 	known, isKnownEpoch := c.GetNetwork(link.Epoch())
 	if isKnownEpoch && known != c.Root() {
@@ -96,7 +100,7 @@ func (c *Chain) Extend(link *Link) (*Chain, error) {
 		}
 		previous, _ = c.GetNetwork(link.Epoch() - 1)
 	}
-	next, err := link.verify(previous)
+	next, err := link.verify(previous, !isKnownEpoch && bytes.Equal(link.Summary(), verifiedSummary))
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("link to epoch %d: %w", link.Epoch(), err)

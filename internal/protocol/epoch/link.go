@@ -99,9 +99,11 @@ func (l *Link) verifySignatures(previous *roster.Network) error {
 }
 
 // verify returns the network to which l leads from previous.
-func (l *Link) verify(previous *roster.Network) (*roster.Network, error) {
-	if err := l.verifySignatures(previous); err != nil {
-		return nil, err
+func (l *Link) verify(previous *roster.Network, isSummaryVerified bool) (*roster.Network, error) {
+	if !isSummaryVerified {
+		if err := l.verifySignatures(previous); err != nil {
+			return nil, err
+		}
 	}
 	next, err := previous.DecodeLinkedSuccessor(l.Proposal.encodedNetwork, l.Hash(), l.FirstHeight)
 	if err != nil {

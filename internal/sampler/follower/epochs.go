@@ -50,7 +50,8 @@ type epochState struct {
 	endHeight   uint64
 	isContinued bool
 
-	joinSchedule
+	// successorJoin is nil until the node has scheduled its move to the next epoch.
+	successorJoin *joinSchedule
 	// settledAt is when an ended epoch is retired if it stays complete, and abandonAt when it is if its relays stay unreachable.
 	settledAt, abandonAt, backlogCheckAt time.Time
 	// isUnreachable is set once abandonAt has passed.
@@ -153,38 +154,42 @@ func (f *Follower) followNewEpochs() error {
 		if added.sampler.InheritStartTime(previous.sampler); previous.isContinued {
 			added.sampler.FollowWholeEpoch()
 		}
-		f.scheduleJoin(previous, added)
+		f.scheduleJoin(previous)
 		f.replayRequests()
 	}
 	return nil
 }
 
-// scheduleJoin counts the notice at the network's highest block rate, so that no burst outruns it.
-func (f *Follower) scheduleJoin(previous, added *epochState) {
-	head, firstHeight := previous.getSummary().Head, added.network.FirstHeight
-	noticeLength := firstHeight - min(head, firstHeight)
-	spreadLength := noticeLength - min(max(noticeLength/4, minJoinMargin), noticeLength)
-	spread := time.Duration(min(spreadLength, maxSpreadLength)) * previous.network.MinBlockInterval
-	added.joinSchedule = joinSchedule{
-		joinAt: f.now.Add(f.drawDuration(spread)), joinHeight: head + spreadLength,
-		idleDelay: idleTimeout + f.drawDuration(idleJoinSpread), seenHead: head,
+// scheduleJoin follows the end of previous. It counts the notice at the network's highest block rate, so that no burst outruns it.
+func (f *Follower) scheduleJoin(previous *epochState) {
+	summary := previous.getSummary()
+	if previous.successorJoin == nil {
+		noticeLength := previous.endHeight - min(summary.Head, previous.endHeight)
+		spreadLength := noticeLength - min(max(noticeLength/4, minJoinMargin), noticeLength)
+		spread := time.Duration(min(spreadLength, maxSpreadLength)) * previous.network.MinBlockInterval
+		idleDelay := idleTimeout + f.drawDuration(idleJoinSpread)
+		previous.successorJoin = &joinSchedule{
+			joinAt: f.now.Add(f.drawDuration(spread)), joinHeight: summary.Head + spreadLength,
+			idleJoinAt: f.now.Add(idleDelay), idleDelay: idleDelay, seenHead: summary.Head,
+		}
 	}
-	if added.idleJoinAt = f.now.Add(added.idleDelay); !previous.isContinued || !previous.getSummary().IsConnected {
-		added.joinAt = time.Time{} // The node is joining the network anyway, and its head may be stale.
+	if !previous.isContinued || !summary.IsConnected {
+		previous.successorJoin.joinAt = f.now // The node is joining the network anyway, and its head may be stale.
 	}
 }
 
 // maxSpreadLength bounds the notice of a node whose head is far behind.
 const maxSpreadLength = 1024
 
-func (f *Follower) isJoinDue(previous, e *epochState) bool {
-	summary := previous.getSummary()
-	if summary.Head != e.seenHead {
-		e.seenHead, e.idleJoinAt = summary.Head, f.now.Add(e.idleDelay)
+// isJoinDue reports whether the node moves from previous to the next epoch. It follows scheduleJoin.
+func (f *Follower) isJoinDue(previous *epochState) bool {
+	summary, schedule := previous.getSummary(), previous.successorJoin
+	if summary.Head != schedule.seenHead {
+		schedule.seenHead, schedule.idleJoinAt = summary.Head, f.now.Add(schedule.idleDelay)
 	}
-	f.scheduleTick(e.joinAt)
-	f.scheduleTick(e.idleJoinAt)
-	return f.hasPassed(e.joinAt) || f.hasPassed(e.idleJoinAt) || summary.Head >= e.joinHeight || !summary.HasConnection
+	f.scheduleTick(schedule.joinAt)
+	f.scheduleTick(schedule.idleJoinAt)
+	return f.hasPassed(schedule.joinAt) || f.hasPassed(schedule.idleJoinAt) || summary.Head >= schedule.joinHeight || !summary.HasConnection
 }
 
 // laterEpochs summarizes the epochs after the one that is being updated.
@@ -202,7 +207,7 @@ func (f *Follower) updateEpochs() {
 	var later laterEpochs
 	for index, e := range slices.Backward(f.epochs) {
 		switch {
-		case e.phase == phaseWaiting && f.isJoinDue(f.epochs[index-1], e):
+		case e.phase == phaseWaiting && f.isJoinDue(f.epochs[index-1]):
 			e.phase = phaseFollowing
 		case e.phase == phaseDormant && f.mayPrecedeStart(f.epochs[index+1]):
 			f.followDormantEpoch(e, f.epochs[index+1])

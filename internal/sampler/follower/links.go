@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// A following node downloads an announced link after up to one block interval per fetchSpreadDivisor heights of notice, and at most maxFetchSpread.
-	fetchSpreadDivisor, maxFetchSpread = 8, 20 * time.Second
 	// sourceRepeatDelay is the shortest time between two requests to one relay.
 	sourceRepeatDelay = step.RepairDelay
 	// A node whose connections may all collude asks one other relay for links per probeInterval without a block.
@@ -27,7 +25,9 @@ type linkSearch struct {
 	// announcers have sent its summary, and are asked in turn. refusers have refused the node's epoch, and are asked once.
 	announcers, refusers []Relay
 	askedAt              map[Relay]time.Time
-	fetchAt, announcedAt time.Time
+	// summary is the verified one, or nil. No download precedes firstFetchAt, unless the join is due.
+	summary               []byte
+	firstFetchAt, fetchAt time.Time
 	// probeAt is when the node next asks a random relay, unless the head moves from probedHead.
 	probeAt    time.Time
 	probedHead uint64
@@ -46,22 +46,15 @@ func (f *Follower) handleSummary(e *epochState, relayIndex int, summary []byte) 
 			return fmt.Errorf("link after epoch %d: %w", e.network.Epoch, err)
 		} else if err == nil {
 			e.setEndHeight(endHeight)
-			f.scheduleFirstFetch(e)
+			f.scheduleJoin(e)
+			// Verifying the link costs more than the join, so it is spread too. The other half of the time is for slow relays.
+			f.links.summary, f.links.firstFetchAt = slices.Clone(summary), f.now.Add(e.successorJoin.joinAt.Sub(f.now)/2)
 		}
 	}
 	if relay := (Relay{e.network.Epoch, relayIndex}); !slices.Contains(f.links.announcers, relay) {
 		f.links.announcers = append(f.links.announcers, relay)
 	}
 	return nil
-}
-
-func (f *Follower) scheduleFirstFetch(e *epochState) {
-	f.links.announcedAt, f.links.fetchAt = f.now, f.now
-	if summary := e.getSummary(); summary.IsConnected && e.isContinued {
-		noticeLength := min(e.endHeight-summary.Head, maxSpreadLength)
-		spread := time.Duration(noticeLength/fetchSpreadDivisor) * e.network.MinBlockInterval
-		f.links.fetchAt = f.now.Add(f.drawDuration(min(spread, maxFetchSpread)))
-	}
 }
 
 // HandleMismatch follows HandleDisconnect if relay does not serve the node's epoch. It may serve a later one.
@@ -81,6 +74,13 @@ func (f *Follower) searchLinks() {
 	}
 	if !f.canFollowLinks() || f.IsIdle() {
 		return
+	}
+	if !f.hasPassed(search.firstFetchAt) {
+		if !f.isJoinDue(f.getLatest()) {
+			f.scheduleTick(search.firstFetchAt)
+			return
+		}
+		search.firstFetchAt = f.now
 	}
 	if f.probeOtherRelay(); len(search.announcers)+len(search.refusers) == 0 {
 		return
@@ -133,7 +133,7 @@ func (f *Follower) extendChain(encoded []byte) error {
 	if err != nil {
 		return err
 	}
-	extended, err := f.chain.Extend(link)
+	extended, err := f.chain.ExtendAnnounced(link, f.links.summary)
 	if err == nil {
 		f.chain = extended
 	}
@@ -150,7 +150,7 @@ func (f *Follower) GetChainError() error {
 		return f.links.loadError
 	case !f.canFollowLinks() && 2*len(f.links.announcers) > sampler.GetConnectionCount(len(latest.network.Relays)):
 		return fmt.Errorf("update required: relays announce epoch %d, but %w", latest.network.Epoch+1, epoch.ErrNoAdministrators)
-	case latest.endHeight > 0 && f.hasPassed(f.links.announcedAt.Add(missingLinkTimeout)) && !f.IsIdle():
+	case latest.endHeight > 0 && f.hasPassed(f.links.firstFetchAt.Add(missingLinkTimeout)) && !f.IsIdle():
 		return fmt.Errorf("no relay has sent the roster of epoch %d, which starts at height %d", latest.network.Epoch+1, latest.endHeight)
 	}
 	return nil
