@@ -15,6 +15,9 @@ a 32 MiB block to 69 peers, which is 552 MiB on paper and 8 MiB in memory. The b
 
 The limit leaves out one encrypted batch per blocked link: 320 KiB between relays and 128 KiB otherwise, or 45 MiB if all of a relay's members stall.
 
+The largest overdue backlog was the wrong victim at the large load. When a quarter of 64 relays went silent, the failover's replies gave the live links larger backlogs than the silent ones, and
+291 links were closed, which lost their circuits too. A link that takes nothing now goes first, and one that still reads only if its backlog is four times the median. That has tests, and was not measured on separate machines.
+
 ## One limit for a server
 
 Every buffer had a limit, but nobody had added them up, and two grew with the clients: bundles by 64 KiB per subscriber, and outboxes by

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/protocol/budget"
+	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
 const (
@@ -18,6 +19,8 @@ const (
 	queuedFrameOverhead = 512
 	// slowReaderAge is how long a peer may leave a frame queued while others need its bytes.
 	slowReaderAge = 2 * time.Second
+	// outlierFactor is how far the backlog of a peer that still reads must exceed the median of its role.
+	outlierFactor = 4
 )
 
 // partKey identifies the memory of a payload part.
@@ -94,23 +97,60 @@ func (b *sendBudget) addReferencesLocked(frame *queuedFrame, delta int) {
 	b.account.AddUsedSize(delta * changedBytes)
 }
 
-// evictLink makes room for a frame of requester, and reports whether it did. It closes the link with the
-// largest backlog among the slow ones, if that exceeds the backlog of requester. Peers control the volume
-// of replies, so a message also evicts links with queued replies.
+// evictLink makes room for a frame of requester, and reports whether it did.
 func (b *sendBudget) evictLink(requester *link, isMessage bool) bool {
 	b.mutex.Lock()
 	links := slices.Collect(maps.Keys(b.links))
 	b.mutex.Unlock()
-	var evicted *link
-	largestBacklog := max(requester.queues.getQueuedBytes(), int(b.reservedSize))
-	for _, l := range links {
-		backlog := l.queues.getQueuedBytes()
-		if backlog > largestBacklog && (l.queues.hasOverdueFrame() || isMessage && l.served.sumReplyBytes() > b.reservedSize) {
-			evicted, largestBacklog = l, backlog
-		}
+	evicted := b.findStalledLink(links, requester)
+	if evicted == nil {
+		evicted = b.findOutlierLink(links, requester, isMessage)
 	}
 	if evicted != nil {
 		evicted.evict("slow_reader")
 	}
 	return evicted != nil
+}
+
+// findStalledLink returns the link whose peer has taken nothing of a backlog for longest, if that exceeds slowReaderAge.
+func (b *sendBudget) findStalledLink(links []*link, requester *link) (stalled *link) {
+	longestStall := slowReaderAge
+	for _, l := range links {
+		if stall := l.getStallDuration(); l != requester && stall > longestStall && l.queues.getQueuedBytes() > int(b.reservedSize) {
+			stalled, longestStall = l, stall
+		}
+	}
+	return stalled
+}
+
+// findOutlierLink returns the slow link with the largest backlog, if that exceeds the backlog of requester. A backlog that most
+// links of a role have is this node's or the network's, and closing one would only add work. Peers control
+// the volume of replies, so for a message the links with queued replies qualify too.
+func (b *sendBudget) findOutlierLink(links []*link, requester *link, isMessage bool) (outlier *link) {
+	backlogs := map[roster.Role][]int{}
+	for _, l := range links {
+		backlogs[l.peer.Role] = append(backlogs[l.peer.Role], l.queues.getQueuedBytes())
+	}
+	for _, sizes := range backlogs {
+		slices.Sort(sizes)
+	}
+	largestBacklog := max(requester.queues.getQueuedBytes(), int(b.reservedSize))
+	for _, l := range links {
+		backlog, sizes := l.queues.getQueuedBytes(), backlogs[l.peer.Role]
+		isOutlier := l.peerRoleSize == 0 || backlog > outlierFactor*sizes[(len(sizes)-1)/2]
+		if backlog > largestBacklog && (isOutlier && l.queues.hasOverdueFrame() || isMessage && l.served.sumReplyBytes() > b.reservedSize) {
+			outlier, largestBacklog = l, backlog
+		}
+	}
+	return outlier
+}
+
+// getStallDuration returns how long a due frame has waited without the writer taking any bytes of its queue. A wait for the pacer is no stall.
+func (l *link) getStallDuration() (longest time.Duration) {
+	for priority := range Priority(priorityCount) {
+		if frame, _ := l.queues.peek(priority); frame != nil && (priority == PriorityHigh || !l.reservation.isPending.Load()) {
+			longest = max(longest, min(time.Since(frame.dueTime), time.Since(l.createdAt)-time.Duration(l.progressTimes[priority].Load())))
+		}
+	}
+	return longest
 }

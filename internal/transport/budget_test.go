@@ -90,3 +90,51 @@ func TestQueuedRepliesDoNotExcludeMessages(t *testing.T) {
 		requireEqual(t, "member connected", server.IsConnected(stalled), true)
 	})
 }
+
+// startSlowNodes starts count nodes from firstIndex on, which handle one message of kindCustom per interval.
+func (c *cluster) startSlowNodes(firstIndex, count int, interval time.Duration) (ids []roster.NodeID) {
+	for index := range count {
+		node := c.startNode(firstIndex + index)
+		node.Handle(kindCustom, transport.MaxFrameSize, func(roster.NodeID, []byte) error {
+			timing.Sleep(c.t.Context(), interval)
+			return nil
+		})
+		ids = append(ids, node.Self())
+	}
+	return ids
+}
+
+// fillQueues sends messages of 1 MiB to each of peers in turn, until the budget refuses one.
+func fillQueues(sender *testNode, peers ...roster.NodeID) {
+	for index := 0; sender.Send(peers[index%len(peers)], kindCustom, transport.PriorityLow, make([]byte, 1<<20)); index++ {
+		synctest.Wait()
+	}
+}
+
+func TestFullQueuesCloseAStalledLinkButNoneOfThoseThatShareABacklog(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		sender, idle := c.startNode(0), c.startNode(6)
+		stalled, running := c.startSlowNodes(1, 1, time.Hour)[0], c.startSlowNodes(2, 4, 120*time.Millisecond)
+		for range 24 { // The window takes 22 of them.
+			sender.Send(stalled, kindCustom, transport.PriorityLow, make([]byte, 1<<20))
+		}
+		fillQueues(sender, running...)
+		time.Sleep(2100 * time.Millisecond)
+		requireEqual(t, "Send beyond the limit", sender.Send(idle.Self(), kindData, transport.PriorityLow, make([]byte, 48<<20)), false)
+		synctest.Wait()
+		requireEqual(t, "evictions", sender.getDropCount("slow_reader"), 1)
+		for _, peer := range running {
+			requireEqual(t, "link events of a running peer", sender.getEventCount(peer), 1)
+		}
+	})
+}
+
+func TestPeersThatReadSlowlyYieldTheLimitToOthers(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		sender, healthy := c.startNode(0), c.startSlowNodes(3, 3, 0)
+		fillQueues(sender, c.startSlowNodes(1, 2, 120*time.Millisecond)...)
+		time.Sleep(2100 * time.Millisecond)
+		requireEqual(t, "Send at the limit", sender.Send(healthy[0], kindCustom, transport.PriorityLow, make([]byte, 48<<20)), true)
+		requireEqual(t, "evictions", sender.getDropCount("slow_reader"), 1)
+	})
+}

@@ -94,10 +94,12 @@ type link struct {
 	// incoming belongs to the reader goroutine.
 	incoming [priorityCount]incomingFrame
 
-	reservation reservation
-	bulk        bulkFlow
-	calls       callTable
-	served      servedRequests
+	// progressTimes holds when the writer last took bytes of each queue, as a time.Duration from createdAt.
+	progressTimes [priorityCount]atomic.Int64
+	reservation   reservation
+	bulk          bulkFlow
+	calls         callTable
+	served        servedRequests
 }
 
 // newLink returns a link that runs the peer's requests in pool. pool may be nil

@@ -30,6 +30,7 @@ func (l *link) isBlockedByPacer(frame *queuedFrame) bool {
 		if delay := l.endpoint.pacer.Reserve(addedSize); delay > 0 {
 			r.isPending.Store(true)
 			time.AfterFunc(delay, func() {
+				l.recordProgress(PriorityLow)
 				r.isPending.Store(false)
 				l.writer.trigger()
 			})

@@ -83,6 +83,7 @@ func (l *link) fillRecord(record []byte, limit int) []byte {
 			if frame.header.isBulkMessage() && frame.sentSize == 0 {
 				l.bulk.sentCost.Add(frame.header.getCost())
 			}
+			l.recordProgress(priority)
 			previousSize := frame.sentSize
 			if record = frame.appendFragment(record, limit); priority == PriorityLow {
 				l.reservation.size -= frame.sentSize - previousSize
@@ -100,6 +101,10 @@ func (l *link) fillRecord(record []byte, limit int) []byte {
 		}
 	}
 	return record
+}
+
+func (l *link) recordProgress(priority Priority) {
+	l.progressTimes[priority].Store(int64(time.Since(l.createdAt)))
 }
 
 func (s *session) writeEmptyRecord() error {
