@@ -21,12 +21,28 @@ func (s *Sampler) HandleData(now time.Time, relayIndex int, data []byte) {
 	s.backlog.HandleData(c)
 	err := s.connections.RecordData(c, len(data))
 	if err == nil {
-		err = lightproto.Decode(data, func(message lightproto.Message) error { return s.handleMessage(c, message) })
+		err = s.handleMessages(c, data)
 	}
 	if err != nil {
 		s.environment.Logger.Warn("relay violated the protocol", "relay", relayIndex, "error", err)
 		s.HandleDisconnect(now, relayIndex)
 	}
+}
+
+// handleMessages handles the messages of data up to the first invalid one.
+func (s *Sampler) handleMessages(c *connections.Connection, data []byte) error {
+	var messages []lightproto.Message
+	decodeError := lightproto.Decode(data, func(message lightproto.Message) error {
+		messages = append(messages, message)
+		return nil
+	})
+	defer s.blocks.VerifyCertificates(messages)()
+	for _, message := range messages {
+		if err := s.handleMessage(c, message); err != nil {
+			return err
+		}
+	}
+	return decodeError
 }
 
 // HandleDisconnect processes a failed dial or a closed connection.

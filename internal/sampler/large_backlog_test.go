@@ -6,6 +6,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/custody"
 	"github.com/baltra/dasnet/internal/protocol/header/headertest"
+	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/square"
 )
@@ -51,4 +52,33 @@ func TestBlockWhoseRepliesPrecededItsHeaderIsRequestedAgain(t *testing.T) {
 		t.Errorf("the node has left entry %d", entryIndex)
 	}
 	s.requireStatus(s.publishBlocks(1)[0], StatusAvailable)
+}
+
+func TestForgedCertificateAmongValidOnesMakesNoBlockAvailable(t *testing.T) {
+	const blockCount = 3
+	for forgedIndex := range blockCount + 1 { // The last one forges none.
+		s := newSimulation(t, 6)
+		s.publishBlocks(1)
+		entryIndex := s.getEntryIndex()
+		var blocks []*testBlock
+		var data []byte
+		for index := range blockCount {
+			blocks = append(blocks, s.newBlock(uint64(2+index)))
+			announcement := blocks[index].Announcement
+			if index == forgedIndex {
+				announcement.Certificate = s.published[0].Certificate
+			}
+			data = lightproto.Append(data, &announcement)
+		}
+		s.HandleData(s.clock, entryIndex, data)
+		for index, b := range blocks {
+			known := s.blocks.Find(b.hash)
+			if isCertified := known != nil && known.IsAwaitingSamples(); isCertified != (index < forgedIndex) {
+				t.Errorf("forgedIndex %d: block %d counts as certified: %t", forgedIndex, index, isCertified)
+			}
+		}
+		if isOpen := s.connections.Find(entryIndex) != nil; isOpen != (forgedIndex == blockCount) {
+			t.Errorf("forgedIndex %d: the connection is open: %t", forgedIndex, isOpen)
+		}
+	}
 }

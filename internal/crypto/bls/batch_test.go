@@ -59,9 +59,11 @@ func TestBatchAcceptsOnlyValidClaims(t *testing.T) {
 		"outside of G1":      func(claims []claim) { add(&claims[2], Signature{cofactorPoint}) },
 	} {
 		random := rand.New(rand.NewPCG(3, 4))
-		claims := createClaims(storage, relays, 6, func(keyCount int) int { return 1 + random.IntN(keyCount) })
-		if alter(claims); verifyClaims(claims) != (name == "none") {
-			t.Errorf("alteration %q: Verify is %t", name, name != "none")
+		for _, messageCount := range []int{6, 7} { // Fewer and more claims than keys.
+			claims := createClaims(storage, relays, messageCount, func(keyCount int) int { return 1 + random.IntN(keyCount) })
+			if alter(claims); verifyClaims(claims) != (name == "none") {
+				t.Errorf("alteration %q of %d claims: Verify is %t", name, len(claims), name != "none")
+			}
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
@@ -90,10 +91,35 @@ func (t *Table) verifyAnnouncement(announcement *lightproto.Announcement, hash h
 	if announcement.ShardRoots.ComputeRowRoot() != announcement.Header.Commitment.RowRoot {
 		return fmt.Errorf("shard roots at height %d do not match the header", announcement.Header.Height)
 	}
-	if len(announcement.Certificate) == 0 {
+	if len(announcement.Certificate) == 0 || t.batchVerified[hash] == announcement {
 		return nil
 	}
 	return announcement.Certificate.VerifyJoint(t.Network, hash)
+}
+
+// VerifyCertificates verifies the certificates of the needed announcements among messages together, which makes a backlog cheaper per block.
+// If all are valid, HandleAnnouncement skips that check for them until the caller calls release.
+func (t *Table) VerifyCertificates(messages []lightproto.Message) (release func()) {
+	needed := map[header.Hash]*lightproto.Announcement{}
+	var hashes, certificates []byte
+	for _, message := range messages {
+		if announcement, isAnnouncement := message.(*lightproto.Announcement); isAnnouncement && len(announcement.Certificate) > 0 {
+			hash, height := announcement.Header.Hash(), announcement.Header.Height
+			if needed[hash] == nil && t.IsValidHeight(height) && t.needsAnnouncement(height, hash, true) {
+				needed[hash], hashes, certificates = announcement, append(hashes, hash[:]...), wire.AppendVariable(certificates, announcement.Certificate)
+			}
+		}
+	}
+	if len(needed) > 1 && t.Network.CheckSignature(hashes, certificates, func() bool {
+		batch := header.CertificateBatch{Network: t.Network}
+		for hash, announcement := range needed {
+			batch.Add(hash, nil, announcement.Certificate)
+		}
+		return batch.Verify()
+	}) {
+		t.batchVerified = needed
+	}
+	return func() { t.batchVerified = nil }
 }
 
 // startSampling makes room by forgetting an uncertified block, or else by suspending the lowest one.

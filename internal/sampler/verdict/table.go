@@ -58,6 +58,8 @@ type Table struct {
 
 	blocks         map[header.Hash]*Block
 	blocksByHeight map[uint64][]*Block
+	// batchVerified is set by VerifyCertificates for one link message.
+	batchVerified map[header.Hash]*lightproto.Announcement
 	// pending holds the blocks that are being sampled, in ascending order of height.
 	pending        []*Block
 	head           uint64
