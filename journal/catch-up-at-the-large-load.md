@@ -40,3 +40,10 @@ and keeps those of three. Wallets that return after 6 to 16 s would cycle throug
 
 The newest 8 heights are not paced, because failovers need them within the short deadlines. A tenth of the wallets thus ask for 0.8 of a live block at once, and half of them for four.
 That is the remaining delay in the last row. Wallets could put those heights in their window after a sleep; that was not built.
+
+## The wallet's side
+
+A returning wallet spends most of its CPU time on certificates. Those of one link message are now verified as one batch, with the servers' batch verifier. With 328 signers, the fastest of 40 runs takes 1.07 ms for one,
+and 0.84, 0.68, 0.62 and 0.57 ms each for 2, 4, 8 and 32. A multi-exponentiation of the signatures was slower up to 8 and no faster for 512, so it is gone.
+
+`light-mass-arrival` misses its 2 s on a slow machine because of this work. With about 5 cores, entries had sent the block after 0.9 s, and the other wallets' p99 was 3.1 s: they share one process with the 500 that wake.

@@ -23,7 +23,7 @@ unless a block counts as rebuilt while only its collector has it. An hour's loss
 |---|---|---|
 | Each of 4 to 8 collectors, and two relays, chose random forwarders | Up to 10 copies of each block at every server | The header's ranking selects them, and a forwarder sends a row once |
 | All collectors published at once. Servers have three decoders, and a link waits at its first row without one | Each decoder gets a part of its rows, until evictions 2 s later | Collectors publish in the order of the heights, at 56 MiB/s |
-| 0.5 s after its rebuild, a relay sent the block to each relay that lacked it | 4 GB from one relay, also for a single block | It waits for the dispersal, and sends at most 256 MiB |
+| 0.5 s after its rebuild, a relay sent the block to each relay that lacked it | 4 GB from one relay, also for a single block | It waits for the dispersal, and sends at most 128 MiB |
 | Relays rebuilt 1.5 s after their release, released again after 4 s, and scattered again after 8 s | All of that for blocks that only wait their turn | A call is idle until its block is due |
 | Exits filled the pool with the first uploads, and then refused the scattered cells | Nothing is released, from about 1,500 wallets per relay | Exits get 60% of the pool, and keep a uniform sample of a surplus |
 
@@ -36,6 +36,22 @@ so the newest six blocks never had enough holders. Calls began 3.3 s after the r
   The first data of an unavailable block now restarts its timeouts.
 - **Recovered blocks overtook live ones.** Forwarders send the block first that they learned of first. That is now the time of its new broadcast.
 - **Newest first was the wrong order.** The newest blocks are the likeliest to lack holders, and the others waited 3.4 s for their turns. Decoders also prefer lower heights.
+
+## The second run
+
+With 100 storage nodes, 64 four-core relays and 50,000 wallets, all 15 blocks were read back: the first after 18.7 s, 13 within 30 s, and the last after 33.5 s. Servers evicted 56 decoders. New blocks had a p99 of 16 s or more.
+
+| Seconds after the restart | Step |
+|---|---|
+| 0 to 4 | Links, offers and the loss check |
+| 5 to 9 | Uploads |
+| 9 to 15 | The exits' hold, scattering and collecting |
+| 15 to 33 | Dispersal of 15 recovered and 3 new blocks: 1.0 s each, against 0.57 |
+
+The idle periods assumed 56 MiB/s, so they ended while the wave was still arriving. Relays then rebuilt blocks and pushed them, which filled their send queues and closed 255 links, and at 25 s every wallet uploaded again.
+That is lateness creating work once more. Each arriving block now extends the idle period of its wave, and entries repeat no idle call.
+
+In simulated time with links of 1 Gbit/s, 24 storage nodes and 16 relays, five recovered and two new blocks took 0.66 s of a forwarder's link each, with no eviction.
 
 ## Options
 

@@ -50,14 +50,15 @@ type call struct {
 	class       headerClass
 	callerIndex int  // the storage node that created the call
 	wasVerified bool // by this relay, before the call
+	createdAt   time.Time
 
 	status       CallStatus
 	cells        *cellPool // nil once closed or evicted
 	requestTime  time.Time // of the last request from any storage node
 	progressTime time.Time // of the last status change or new cell
 	gatherTime   time.Time // of the last tick at which cells awaited the first release
-	// deliveryTime is set by the first release. Before it the block is not overdue, so nothing is repeated.
-	deliveryTime time.Time
+	// The first release sets releaseTime and deliveryTime. Before the latter the block is not overdue, so nothing is repeated.
+	releaseTime, deliveryTime time.Time
 	// cancelRebuild is set from the first release on.
 	cancelRebuild context.CancelFunc
 }
@@ -151,6 +152,7 @@ func (p *Pool) admitCall(callerIndex int, record ledger.Record) *call {
 		class:       class,
 		callerIndex: callerIndex,
 		wasVerified: record.Verified,
+		createdAt:   time.Now(),
 		status:      CallChecking,
 		cells:       newCellPool(record.Header.Commitment.Geometry(), len(p.runtime.Network.Relays)),
 	}
@@ -253,6 +255,7 @@ func (p *Pool) advanceCall(entry *call) (scattered []scatterBatch, shouldAnnounc
 	if isSettled {
 		p.closeCall(entry)
 		entry.progressTime = time.Now()
+		p.postponeDeliveries(entry)
 	}
 	if entry.status == CallOpen && time.Since(entry.requestTime) < callLifetime {
 		return p.advanceCells(entry, relayCount), entry.isLeased(), false
@@ -280,9 +283,20 @@ func (p *Pool) advanceCells(entry *call, relayCount int) (scattered []scatterBat
 				totalLength += other.header.Commitment.BlockLength
 			}
 		}
-		entry.deliveryTime = now.Add(getDispersalDuration(totalLength).Truncate(tickInterval))
+		entry.releaseTime, entry.deliveryTime = now, now.Add(getDispersalDuration(totalLength).Truncate(tickInterval))
 	}
 	return scattered
+}
+
+// postponeDeliveries follows the arrival of the block of delivered, which shows that the dispersal of its wave is only slower than dispersalRate.
+// A call that began after another's release does not postpone that, so no series of recoveries can. It requires p.lock.
+func (p *Pool) postponeDeliveries(delivered *call) {
+	deliveryTime := time.Now().Add(getDispersalDuration(maxSlowdown * delivered.header.Commitment.BlockLength).Truncate(tickInterval))
+	for _, other := range p.calls {
+		if delivered.createdAt.Before(other.releaseTime) && other.deliveryTime.Before(deliveryTime) {
+			other.deliveryTime = deliveryTime
+		}
+	}
 }
 
 // limitHeldCells gives entry its part of the exits' memory, so that a surplus of light nodes leaves room for scattered cells. It requires p.lock.

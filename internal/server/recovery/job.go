@@ -42,7 +42,7 @@ type job struct {
 
 	// Valid in StateStandby and StateCollecting.
 	roundStartTime time.Time
-	queueDelay     time.Duration   // Recoverer.getQueueDelay once the wave is complete
+	takeoverDelay  time.Duration   // the time that collecting and dispersing may take
 	rankedNodes    []roster.NodeID // reachable at the start of the round
 	failedNodes    []roster.NodeID // collectors that reported too few cells
 	cancelAttempt  context.CancelFunc
@@ -56,10 +56,10 @@ type job struct {
 func (j *job) isInRound() bool { return j.state == StateStandby || j.state == StateCollecting }
 
 // getRoundAge returns the time since the start of the round. After the first takeover it excludes
-// queueDelay, in which a collector that has the block is silent.
+// takeoverDelay, because further collectors would only slow the dispersal of a wave.
 func (j *job) getRoundAge(now time.Time) time.Duration {
 	age := now.Sub(j.roundStartTime)
-	return max(min(age, takeoverInterval), age-j.queueDelay)
+	return max(min(age, takeoverInterval), age-j.takeoverDelay)
 }
 
 // listCollectors returns the nodes that have taken part in the round by now.

@@ -135,13 +135,19 @@ type Activity struct {
 	IsChecking bool
 	// IsDelivering means that the first cells of a block are on their way to the collectors, and may suffice.
 	IsDelivering bool
+	// Dispersing holds the blocks whose cells are released, and that are not overdue.
+	Dispersing OpenCalls
 }
 
 // GetActivity returns a snapshot.
 func (p *Pool) GetActivity() (activity Activity) {
 	p.lock.Lock()
 	defer p.lock.Unlock()
+	activity.Dispersing = OpenCalls{}
 	for _, entry := range p.calls {
+		if time.Now().Before(entry.deliveryTime) {
+			activity.Dispersing[entry.block] = true
+		}
 		activity.IsChecking = activity.IsChecking || entry.status == CallChecking
 		activity.IsDelivering = activity.IsDelivering || entry.status == CallOpen && time.Since(entry.gatherTime) < deliveryDuration
 	}

@@ -26,7 +26,7 @@ const (
 	// directPushDelay and twice the duration of a dispersal is the time that storage nodes get to forward the block that a relay has rebuilt.
 	directPushDelay = 500 * time.Millisecond
 	// maxDirectPushSize bounds the bytes that the relay then sends itself, which delay its samples.
-	maxDirectPushSize = 256 << 20
+	maxDirectPushSize = 128 << 20
 	statusTimeout     = 500 * time.Millisecond
 )
 
@@ -83,11 +83,11 @@ func (p *Pool) inspectRanking(ctx context.Context, entry *call) (isRebuilder, ha
 	return count < rebuilderCount, hasHolder
 }
 
-// startRebuild starts rebuildBlock once, at the deliveryTime of entry.
+// startRebuild starts rebuildBlock once, after the first release of entry.
 func (p *Pool) startRebuild(ctx context.Context, entry *call, rebuilds *sync.WaitGroup) {
 	p.lock.Lock()
 	defer p.lock.Unlock()
-	if entry.cancelRebuild == nil && entry.cells != nil && len(entry.cells.batches) > 0 && !time.Now().Before(entry.deliveryTime) {
+	if entry.cancelRebuild == nil && entry.cells != nil && len(entry.cells.batches) > 0 {
 		callContext, cancel := context.WithCancel(ctx)
 		entry.cancelRebuild = cancel
 		rebuilds.Go(func() { p.rebuildBlock(ctx, callContext, entry) })
@@ -102,7 +102,10 @@ func (p *Pool) rebuildBlock(ctx, callContext context.Context, entry *call) {
 	fetchOnce := sync.OnceFunc(func() {
 		fetches.Go(func() { _ = p.fetchBlock(callContext, entry) }) // The claim is unverified, and a success closes the call.
 	})
-	for timing.Sleep(callContext, rebuildDelay) {
+	for timing.Sleep(callContext, max(p.getRebuildDelay(entry), rebuildDelay)) {
+		if p.getRebuildDelay(entry) > 0 {
+			continue
+		}
 		isRebuilder, hasHolder := p.inspectRanking(callContext, entry)
 		if hasHolder {
 			fetchOnce()
@@ -125,6 +128,13 @@ func (p *Pool) rebuildBlock(ctx, callContext context.Context, entry *call) {
 			return
 		}
 	}
+}
+
+// getRebuildDelay returns the time until rebuildDelay has passed since the deliveryTime of entry.
+func (p *Pool) getRebuildDelay(entry *call) time.Duration {
+	p.lock.Lock()
+	defer p.lock.Unlock()
+	return time.Until(entry.deliveryTime.Add(rebuildDelay))
 }
 
 func (p *Pool) recordRebuild(entry *call, cellCount int, startTime time.Time) {

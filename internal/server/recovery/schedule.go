@@ -138,7 +138,7 @@ func (r *Recoverer) advanceJobs(ctx context.Context, attempts *sync.WaitGroup) {
 	}
 	for _, entry := range selected {
 		if now.Sub(entry.roundStartTime) <= 2*waveJoinDuration {
-			entry.queueDelay = r.getQueueDelay(entry)
+			entry.takeoverDelay = 2*r.getQueueDelay(entry) + getDispersalDuration(collectedRatio*entry.header.Commitment.BlockLength)
 		}
 		switch {
 		case entry.state != StateStandby:

@@ -25,6 +25,8 @@ const (
 
 	// dispersalRate is the bytes of blocks per second that forwarders with links of 1 Gbit/s deliver. Slower ones queue the rows in order.
 	dispersalRate = 56 << 20
+	// A wave is in progress while its blocks arrive at 1/maxSlowdown of that rate.
+	maxSlowdown = 6
 	// A collector reads about collectedRatio times the length of a block in proven cells.
 	collectedRatio = 4
 )

@@ -41,8 +41,8 @@ func TestQueuedBlockKeepsItsFirstTakeoverAndPostponesTheSecond(t *testing.T) {
 		}
 		r.jobs[entry.header.Hash()] = entry
 	}
-	if entry.queueDelay = r.getQueueDelay(entry); entry.queueDelay != 8*time.Second {
-		t.Errorf("the last of 15 blocks waits for %v, expected 8s", entry.queueDelay)
+	if entry.takeoverDelay = r.getQueueDelay(entry); entry.takeoverDelay != 8*time.Second {
+		t.Errorf("the last of 15 blocks waits for %v, expected 8s", entry.takeoverDelay)
 	}
 	for seconds, expectedCount := range map[time.Duration]int{6: 2, 7: 4, 21: 4, 22: 8} {
 		if count := len(entry.listCollectors(start.Add(seconds * time.Second))); count != expectedCount {
@@ -69,5 +69,17 @@ func TestFullExitKeepsEarlyAndLateCellsAlike(t *testing.T) {
 		if len(cells) != keptCount || count < 160 || count > 352 {
 			t.Fatalf("kept %v cells from the quarters of the arrivals, expected about %d each", countsByQuarter, keptCount/4)
 		}
+	}
+}
+
+func TestArrivingBlockPostponesOnlyTheCallsThatWereReleasedAfterItsOwnBegan(t *testing.T) {
+	now := time.Now()
+	delivered := &call{header: header.Header{Commitment: square.Commitment{BlockLength: 32 << 20}}, createdAt: now.Add(-10 * time.Second)}
+	sameWave, earlierWave := &call{releaseTime: now.Add(-time.Second), deliveryTime: now}, &call{releaseTime: now.Add(-time.Minute), deliveryTime: now}
+	gathering := &call{}
+	p := &Pool{calls: map[header.Hash]*call{{1}: sameWave, {2}: earlierWave, {3}: gathering}}
+	if p.postponeDeliveries(delivered); sameWave.deliveryTime.Sub(now) < 3*time.Second || !earlierWave.deliveryTime.Equal(now) || !gathering.deliveryTime.IsZero() {
+		t.Errorf("delivery times are %v in the same wave, %v in an earlier one and %v before the release, expected only the first to be 3 s later",
+			sameWave.deliveryTime, earlierWave.deliveryTime, gathering.deliveryTime)
 	}
 }

@@ -42,3 +42,17 @@ func TestNewCallsWaitBrieflyForThoseBeingChecked(t *testing.T) {
 		t.Errorf("called %v blocks by tick, expected %v", blockCounts, expected)
 	}
 }
+
+func TestCallIsNotRepeatedWhileItsBlockIsBeingDispersed(t *testing.T) {
+	dispersing, overdue := onion.CalledBlock{Height: 1}, onion.CalledBlock{Height: 2}
+	schedule, repeatSeconds := callSchedule{calls: map[onion.CalledBlock]recoveryCall{}}, map[onion.CalledBlock]int64{}
+	for second := range int64(35) {
+		activity := recovery.Activity{Dispersing: recovery.OpenCalls{dispersing: second < 30}}
+		for _, block := range schedule.advance(time.Unix(second, 0), recovery.OpenCalls{dispersing: true, overdue: true}, activity).repeated {
+			repeatSeconds[block] = second
+		}
+	}
+	if expected := map[onion.CalledBlock]int64{dispersing: 30, overdue: 10}; !maps.Equal(repeatSeconds, expected) {
+		t.Errorf("calls were repeated at the seconds %v, expected %v", repeatSeconds, expected)
+	}
+}
