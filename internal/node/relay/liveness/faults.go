@@ -92,7 +92,9 @@ func (m *Monitor) RecordMiss(relayIndex int) {
 	defer m.mutex.Unlock()
 	if state := &m.relays[relayIndex]; state.isUp() {
 		state.isReplaceable = m.canReplace(state)
-		state.recordFault(m.now, firstExclusion)
+		if state.recordFault(m.now, firstExclusion); !state.isUp() {
+			m.links.Runtime.Logger.Warn("excluding a relay whose replies are overdue", "relay", relayIndex, "load", m.peakLoad.Load())
+		}
 		if state.probe.deadline != 0 && m.now >= state.probe.overdueAt { // The limit on exclusions must not keep a dead peer.
 			state.probe.deadline = m.now
 		}
@@ -112,7 +114,7 @@ func (m *Monitor) checkFaults() (hasDeadline bool) {
 		case time.Since(pushes.measuredAt) < trailingDelay:
 			hasDeadline = true
 		default:
-			m.links.Runtime.Logger.Warn("excluding a relay whose pushes trail", "relay", index)
+			m.links.Runtime.Logger.Warn("excluding a relay whose pushes trail", "relay", index, "load", m.peakLoad.Load())
 			state.startExclusion(m.now, max(state.nextExclusion, minExclusion))
 			pushes.isExclusionDue = false
 		}
@@ -128,7 +130,7 @@ func (m *Monitor) canReplace(replaced *peerState) bool {
 			remainingCount++
 		}
 	}
-	return int(m.networkLoad.Load())*len(m.relays) <= maxLoadAfterExclusion*remainingCount
+	return int(m.peakLoad.Load())*len(m.relays) <= maxLoadAfterExclusion*remainingCount
 }
 
 // limitExclusions ends the newest exclusions while over a third of the relays carry no circuits.

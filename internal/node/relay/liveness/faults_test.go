@@ -81,7 +81,7 @@ func TestTrailingRelaysAreExcludedOnlyAsFarAsTheSlackAllows(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for load, expectedCount := range map[int32]int{10: trailingCount, 60: 8, 68: 1, 70: 0, 100: 0} {
 			m := newTestMonitor(relayCount)
-			m.networkLoad.Store(load)
+			m.peakLoad.Store(load)
 			for height := uint64(1); height <= 5; height++ {
 				m.pushBlock(height, trailingCount, 2600*time.Millisecond)
 			}
@@ -100,7 +100,7 @@ func TestRatingFollowsTheLesserOfTwoLags(t *testing.T) {
 			{trailingLag, 2 * time.Second}: relayproto.RatingTrailing,
 		} {
 			m := newTestMonitor(6)
-			m.networkLoad.Store(relayproto.FullLoad)
+			m.peakLoad.Store(relayproto.FullLoad)
 			m.pushBlock(1, 1, lags[0])
 			if m.pushBlock(2, 1, lags[1]); m.relays[5].getRating() != expected {
 				t.Errorf("the rating after the lags %v is %d, expected %d", lags, m.relays[5].getRating(), expected)
@@ -187,7 +187,7 @@ func TestFirstExclusionMovesSubscribersOnlyIntoSlack(t *testing.T) {
 	for load, expected := range map[int32]relayproto.Rating{10: relayproto.RatingExcluded, 70: relayproto.RatingTimely} {
 		m := newTestMonitor(60)
 		m.now = time.Second
-		m.networkLoad.Store(load)
+		m.peakLoad.Store(load)
 		m.RecordMiss(slowIndex)
 		if rating := m.relays[slowIndex].getRating(); rating != expected {
 			t.Errorf("the rating at load %d is %d, expected %d", load, rating, expected)
@@ -209,4 +209,22 @@ func TestBlocksThatHonestRelaysOmitLowerNoRating(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The load falls between two blocks, just when the slowest relays are furthest behind.
+func TestIdleTimeBetweenBlocksIsNoSlackForAnExclusion(t *testing.T) {
+	m := newTestMonitor(12)
+	setLoad := func(load int, elapsed time.Duration) {
+		for index := range m.relays {
+			m.relays[index].load = load
+		}
+		m.updateLoads(elapsed)
+	}
+	setLoad(80, time.Second)
+	if setLoad(30, 3*time.Second); m.canReplace(&m.relays[1]) || m.StretchLag(time.Second, time.Minute) < 3*time.Second {
+		t.Errorf("a lag of 1s is stretched to %v 3s after a load of 80, expected at least 3s and no replacement", m.StretchLag(time.Second, time.Minute))
+	}
+	if setLoad(30, 12*time.Second); !m.canReplace(&m.relays[1]) || m.StretchLag(time.Second, time.Minute) != time.Second {
+		t.Errorf("a lag of 1s is stretched to %v 15s after a load of 80, expected no stretch and a replacement", m.StretchLag(time.Second, time.Minute))
+	}
 }

@@ -22,8 +22,8 @@ const (
 	// Timeouts are not stretched up to slackLoad, and reach their limits at saturatedLoad.
 	slackLoad, saturatedLoad = 35, 85
 	maxStretch               = 100
-	// maxBacklogTime bounds the time after a backlog in which slower relays may still finish it.
-	maxBacklogTime = 20 * time.Second
+	// peakDecayRate is the load per second by which the peak load falls.
+	peakDecayRate = 3
 )
 
 // movingLoad holds the two moving averages of a load.
@@ -100,15 +100,12 @@ func getLoad(state *peerState) int    { return state.load }
 func getCPULoad(state *peerState) int { return state.cpuLoad }
 
 func (m *Monitor) updateLoads(elapsed time.Duration) {
-	if m.networkLoad.Load() < saturatedLoad {
-		elapsed = -elapsed
-	}
-	m.backlogTime = min(max(m.backlogTime+elapsed, 0), maxBacklogTime)
-	m.isAfterBacklog.Store(m.backlogTime > 0)
 	self := &m.relays[m.links.Runtime.Self.Index]
 	self.load, self.cpuLoad = m.meter.getLoad(), m.meter.getCPULoad()
 	m.networkLoad.Store(int32(m.findNetworkLoad(getLoad)))
 	m.networkCPULoad.Store(int32(m.findNetworkLoad(getCPULoad)))
+	m.decayingLoad = max(m.decayingLoad-peakDecayRate*elapsed.Seconds(), float64(m.networkLoad.Load()))
+	m.peakLoad.Store(int32(m.decayingLoad))
 }
 
 // GetStretch returns the factor, at least 1, by which a lack of slack lengthens timeouts.
@@ -119,13 +116,9 @@ func (m *Monitor) StretchTimeout(timeout, limit time.Duration) time.Duration {
 	return multiplyTimeout(timeout, m.GetStretch(), limit)
 }
 
-// StretchLag is StretchTimeout for a peer's lag behind the others. A relay at half their speed needs
-// as long again for a backlog, so the limit applies for as long after a saturation as that lasted.
+// StretchLag is StretchTimeout by the recent peak of the load. A slow relay lags furthest when the others have just become idle.
 func (m *Monitor) StretchLag(lag, limit time.Duration) time.Duration {
-	if m.isAfterBacklog.Load() {
-		return multiplyTimeout(lag, maxStretch, limit)
-	}
-	return m.StretchTimeout(lag, limit)
+	return multiplyTimeout(lag, computeStretch(int(m.peakLoad.Load())), limit)
 }
 
 // stretchByCPULoad is for the answer to a probe, which overtakes a backlog of replies but needs a core.

@@ -38,10 +38,8 @@ type Monitor struct {
 	startedAt   time.Time
 	meter       loadMeter
 	table       atomic.Pointer[Table]
-	// networkLoad counts any cause, and networkCPULoad only busy cores.
-	networkLoad, networkCPULoad atomic.Int32
-	// isAfterBacklog is set while backlogTime is positive.
-	isAfterBacklog atomic.Bool
+	// networkLoad counts any cause, and networkCPULoad only busy cores. peakLoad follows networkLoad upward at once, and downward slowly.
+	networkLoad, networkCPULoad, peakLoad atomic.Int32
 	// These are indexed by relay.
 	isProbeDue []atomic.Bool
 	roundTrips []roundTripMeter
@@ -53,8 +51,8 @@ type Monitor struct {
 	now    rounds.Time
 	relays []peerState // By relay index, including this relay.
 	period blockPeriod
-	// backlogTime rises while the network is saturated, and falls as fast afterwards.
-	backlogTime time.Duration
+	// decayingLoad is peakLoad with its fraction.
+	decayingLoad float64
 	// pushQuorumAt dates the last block whose pushes were timed.
 	pushQuorumAt time.Time
 }

@@ -64,7 +64,7 @@ func (m *Monitor) ProbeLatePeer(relayIndex int) {
 func (m *Monitor) startProbe(relayIndex int) {
 	if state := &m.relays[relayIndex]; state.probe.deadline == 0 && state.incarnation != 0 && !state.isSilent {
 		// The stretch is that of now, because the failover from other dead peers would prolong it.
-		timeout, deadline := m.stretchByCPULoad(probeTimeout, maxProbeTimeout), m.now+m.StretchTimeout(probeTimeout, maxProbeTimeout)+m.GetStallMargin(relayIndex)
+		timeout, deadline := m.stretchByCPULoad(probeTimeout, maxProbeTimeout), m.now+m.StretchLag(probeTimeout, maxProbeTimeout)+m.GetStallMargin(relayIndex)
 		state.probe = probe{sentAt: m.now, overdueAt: m.now + timeout/2, suspectAt: m.now + timeout, deadline: deadline}
 		m.isProbeDue[relayIndex].Store(true)
 		m.links.Rounds.WriteFrames(relayIndex)
@@ -123,6 +123,7 @@ func (m *Monitor) expireProbes() (isProbing bool) {
 				state.probe.suspectAt, state.probe.deadline = max(state.probe.suspectAt, m.now+probeTimeout/2), max(state.probe.deadline, m.now+probeTimeout/2)
 			}
 		case isProbed && m.now >= max(state.probe.deadline, state.probe.sentAt+minTimeout) || m.isReportedSilent(index, reporters):
+			m.links.Runtime.Logger.Warn("a relay is silent", "relay", index, "is_reported", !isProbed || m.now < state.probe.deadline)
 			state.recordFault(m.now, 0)
 			state.probe, state.isSilent, state.pushes = probe{}, true, pushTiming{}
 		case isProbed && m.now >= max(state.probe.suspectAt, state.probe.sentAt+minTimeout):
