@@ -96,3 +96,29 @@ To find what pacing could gain before building it, I ran the first 30 s again wi
 | BBR | 3.6 s | 6.8 s | 97 |
 | CUBIC | 6.9 s | Collapse | 75 |
 | BBR behind a local token bucket of 960 Mbit/s | 2.7 s | 3.7 s | 63 |
+
+## After the first fixes
+
+| Worst block's p99 | Target | First run | Quarter, f00d78ec | Half, 98581d44 |
+|---|---|---|---|---|
+| The first five blocks | 3.5 s | 3.6 s | 3.8 s | 6.0 s |
+| Later blocks without a fault | 3.5 s | 3.4 s | 2.7 s | 3.4 s |
+| Twice the rate | 3.5 s | 6.8 s | 5.0 s | 3.7 s |
+| A quarter of the servers silent | 8 s | Collapse | 33.8 s; 23 wallets missed blocks | 29.0 s |
+| A producer's stall | 12 s | | 15.3 s | 12.5 s |
+| A transition with 36 heights of notice: its announcement; its first block | 5 s | | 8.1; 3.9 s | 7.4; 4.3 s |
+| 32; 40; 48 MiB/s | | 5.1 s; collapse | 11; 20; 32 s | |
+| The last rejection, in a backlog | 10 s | 12.5 s | 10.3 s | |
+| The last of 15 lost blocks is rebuilt | 30 s | | Too few wallets | 33.5 s |
+| A relay's peak memory | 2 GiB | 3.1 GiB | 1.9 GiB | 1.9 GiB; 2.0 in the recovery |
+
+The second column has the pacer, the cache's new order and the exit's new window. Its relays had three cores, its machines no AVX-512, and its wallets' machines were saturated at 1 block per second, so the later runs give wallets a quarter more cores.
+The third adds the order by height on relays' links. Each column is one run on other machines, so small differences mean nothing.
+
+- **The median is at the limit.** After the peak of the third run, a relay could decode after 0.65 s, the certificate took 1.10 s, and the typical verdict 1.75 s, against a limit of 1.7 s.
+- **Every miss without a fault was an exclusion.** Three slow machines verified the first large block up to 0.9 s after the median, with cold memory and cold TCP windows. Relays excluded them, and 18,000 circuits were rebuilt.
+- **In the outage, relays' links are the limit.** The remaining relays have 1,040 wallets each, and send and receive 100 MB per block, which is 85% of a link at 1 block per second. The blocks that are lost during the detection can only be repeated by delaying all.
+  In the second run they counted as catch-up and waited for the end of the burst. In the third, their replies filled the send queues, which closed 2,279 live links.
+
+The readers' run at half size says nothing about its target. The producer's host began it 38 s late, because it was still waiting for a profile of the paused producer of the previous run.
+That run also failed `fairness`: the late start submitted a backlog for tenants that the scenario declares to have none.
