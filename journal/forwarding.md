@@ -51,6 +51,20 @@ and their own bound them too. It stays, because the samples take 0.1 to 0.4 s lo
 
 Three changes were not measured alone. Small replies have high priority. One core decodes one block at a time. Rows of later blocks no longer extend a stall timeout, which matters for forwarders that answer echoes and withhold their rows.
 
+## Recovered blocks
+
+After the loss of 15 blocks of 32 MiB, a new block took 12.9 s to its certificate on separate machines. A link waits while its next block has no decoder. That is safe only if all links carry the blocks in
+one order, and republished blocks have none, so the rows that three decoders lacked lay behind those of a fourth block until a decoder was evicted.
+
+A simulation with 12 real storage nodes at 600 Mbit/s republished ten such blocks within 2 s, beside two new ones. The links need about 7 s for them.
+
+| One run each | The new blocks | The last recovered one | Evicted decoders | Pulled |
+|---|---|---|---|---|
+| Links wait | 16.4 and 15.4 s | 38.8 s | 1,941 | 1,329 MiB |
+| Rows are buffered while a recovered block is involved | 3.1 and 4.2 s | 4.7 s | 0 | 4 MiB |
+
+A buffered row is hashed twice, which is why [the producer's blocks](pipeline-by-credit.md#rejected) still wait on their links. Beyond five blocks of buffered rows, links wait as before.
+
 ## Who measures
 
 | Option | Why not |

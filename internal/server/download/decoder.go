@@ -178,7 +178,7 @@ func (d *Download) needsRow(rowIndex int) bool {
 
 // addNeededRow counts an invalid row as a drop.
 func (d *Download) addNeededRow(row square.HalfRow, source delivery) (err error) {
-	if d.needsRow(row.Row) {
+	if d.needsRow(row.Row) && !d.bufferRow(row, source) {
 		err = d.addRow(row, source)
 		d.countInvalidData(err)
 	}

@@ -67,6 +67,8 @@ type Download struct {
 	decoder      *square.Decoder // nil before the first data and after release
 	// savedRows holds K encoded half-rows from the eviction of a queued block's decoder until the block is decoded.
 	savedRows atomic.Pointer[[]byte]
+	// isRepublished means that a server, not the producer, sends the block.
+	isRepublished atomic.Bool
 
 	mutex         sync.Mutex // taken last
 	progress      progress
@@ -74,6 +76,7 @@ type Download struct {
 	roots         *square.RootList // nil unless pushed
 	forwardedRows dispersalproto.RowSet
 	sources       pullSources
+	buffer        rowBuffer
 }
 
 func newDownload(table *Table, blockHeader header.Header, source origin, now time.Time) *Download {

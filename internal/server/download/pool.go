@@ -59,7 +59,7 @@ func (p *decoderPool) reserveMemory(d *Download, now time.Time) (isAlone bool, _
 	}
 	// Links deliver blocks in order, so the rows that every holder lacks may be queued behind those of a lower height.
 	limit := p.account.GetLimit()
-	fits := totalBytes <= limit || victim == nil && isFirst && totalBytes <= limit+square.MaxBlockLength
+	fits := totalBytes <= limit || victim == nil && (isFirst || d.hasBufferedBlock()) && totalBytes <= limit+square.MaxBlockLength
 	switch {
 	case slices.ContainsFunc(p.waiters, func(waiter *Download) bool { return waiter.isServedBefore(d) }):
 		victim = nil
@@ -149,10 +149,13 @@ func compareLastData(left, right *Download) int {
 
 func (d *Download) hasPriority() bool { return d.getCharge() == chargePriority }
 
-// isServedBefore orders waiters: those with priority first, and then by height.
+// isServedBefore orders waiters: those with priority first, then those with all rows, and then by height.
 func (d *Download) isServedBefore(other *Download) bool {
 	if hasPriority := d.hasPriority(); hasPriority != other.hasPriority() {
 		return hasPriority
+	}
+	if hasBlock := d.hasBufferedBlock(); hasBlock != other.hasBufferedBlock() {
+		return hasBlock
 	}
 	return d.header.Height < other.header.Height
 }

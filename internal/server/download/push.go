@@ -48,6 +48,7 @@ func (d *Download) addPushedRows(from roster.NodeID, message dispersalproto.Bloc
 	}
 	if message.Flags&dispersalproto.RowsRepair != 0 {
 		source = deliveryRepair
+		d.markIfRepublished()
 	}
 	d.addPaddingRows(message.PaddingProof, source)
 	for _, row := range rows {

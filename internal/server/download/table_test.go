@@ -110,7 +110,11 @@ func newHeader(height uint64, blockLength int) header.Header {
 
 // sendShare queues one link's part of the K systematic rows.
 func (f *fixture) sendShare(linkIndex int, height uint64, extended *square.Square) {
-	prefix := dispersalproto.BlockPrefix{Header: header.Header{Height: height, Commitment: extended.Commitment()}}.Encode()
+	f.sendFlaggedShare(linkIndex, height, extended, 0)
+}
+
+func (f *fixture) sendFlaggedShare(linkIndex int, height uint64, extended *square.Square, flags dispersalproto.RowFlags) {
+	prefix := dispersalproto.BlockPrefix{Header: header.Header{Height: height, Commitment: extended.Commitment()}, Flags: flags}.Encode()
 	for rowIndex := linkIndex; rowIndex < extended.Geometry().K; rowIndex += linkCount {
 		row := extended.HalfRow(rowIndex)
 		encoded := row.Append(nil)
@@ -159,6 +163,40 @@ func TestLinksThatAreAheadOfTheDecodersWaitAndLoseNoRow(t *testing.T) {
 			f.requireVerified(height)
 		}
 		f.requireNoRepair()
+	})
+}
+
+func TestRecoveredBlocksInDifferingOrdersBlockNeitherEachOtherNorANewBlock(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const newHeight = 5
+		largest := f.extendBlock(square.MaxBlockLength)
+		for height := uint64(1); height < newHeight; height++ {
+			f.startRecord(ledger.Record{Header: header.Header{Height: height, Commitment: largest.Commitment()}, Certificate: header.Certificate{1}})
+		}
+		sendShares := func(heights []uint64, linkIndices ...int) {
+			for _, height := range heights {
+				flags := dispersalproto.RowsRepair
+				if height == newHeight {
+					flags = 0
+				}
+				for _, linkIndex := range linkIndices {
+					f.sendFlaggedShare(linkIndex, height, largest, flags)
+				}
+				synctest.Wait()
+			}
+		}
+		sendShares([]uint64{1, 2, 3}, 1, 2, 3) // They fill the decoders.
+		sendShares([]uint64{4, newHeight}, 0)
+		sendShares([]uint64{newHeight}, 1, 2, 3)
+		time.Sleep(pollInterval)
+		f.requireVerified(newHeight)
+		sendShares([]uint64{3, 2, 1}, 0)
+		sendShares([]uint64{4}, 1, 2, 3)
+		f.requireVerified(1, 2, 3, 4)
+		f.requireNoRepair()
+		if size := f.savedRowBytes.GetUsedSize(); size != 0 {
+			t.Errorf("%d bytes of rows are still buffered", size)
+		}
 	})
 }
 
