@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
@@ -81,5 +82,26 @@ func TestArrivingBlockPostponesOnlyTheCallsThatWereReleasedAfterItsOwnBegan(t *t
 	if p.postponeDeliveries(delivered); sameWave.deliveryTime.Sub(now) < 3*time.Second || !earlierWave.deliveryTime.Equal(now) || !gathering.deliveryTime.IsZero() {
 		t.Errorf("delivery times are %v in the same wave, %v in an earlier one and %v before the release, expected only the first to be 3 s later",
 			sameWave.deliveryTime, earlierWave.deliveryTime, gathering.deliveryTime)
+	}
+}
+
+func TestSurplusOfUploadsLeavesRoomForScatteredCells(t *testing.T) {
+	const poolSize = 1 << 20
+	commitment := square.Commitment{BlockLength: 256 << 10}
+	geometry := commitment.Geometry()
+	p := &Pool{calls: map[header.Hash]*call{}, pooledBytes: budget.NewAccount(poolSize)}
+	for index := range byte(4) {
+		p.calls[header.Hash{index}] = &call{header: header.Header{Commitment: commitment}, cells: newCellPool(geometry, 6)}
+	}
+	heldSize := 0
+	for _, entry := range p.calls {
+		p.limitHeldCells(entry)
+		for index := range geometry.Width() * geometry.Width() {
+			entry.cells.addCell(square.ProvenCell{Row: index / geometry.Width(), Column: index % geometry.Width()}, nil, sourceBatchUpload)
+		}
+		heldSize += entry.cells.countBytes()
+	}
+	if fraction := float64(heldSize) / poolSize; fraction > heldFraction || fraction < heldFraction-0.01 {
+		t.Errorf("exits hold %.3f of the pool, expected %v", fraction, heldFraction)
 	}
 }

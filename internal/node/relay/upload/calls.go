@@ -99,7 +99,7 @@ func (s *callSchedule) advance(now time.Time, open recovery.OpenCalls, activity 
 		case !isKnown && activity.IsChecking && delayTickCount < int(maxCallBatchDelay/callTickInterval):
 			s.delayTickCount = delayTickCount + 1
 			continue
-		case !now.Before(call.repeatAt) && !(isKnown && activity.Dispersing[block]) && (!activity.IsDelivering || now.Sub(call.repeatAt) >= maxRepeatDelay):
+		case !now.Before(call.repeatAt) && (!isKnown || !activity.Dispersing[block]) && (!activity.IsDelivering || now.Sub(call.repeatAt) >= maxRepeatDelay):
 			call.interval = min(max(3*call.interval, minCallInterval), maxCallInterval)
 			call.repeatAt = now.Add(call.interval)
 			if round.due = append(round.due, block); isKnown {
