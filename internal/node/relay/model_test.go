@@ -162,7 +162,7 @@ func (m *model) startNodes() {
 		}
 		m.StartCustomNode(node, func(runtime *service.Runtime) []func(context.Context) error {
 			started, err := relay.NewWithLimits(runtime, func(limits *relay.Limits) {
-				for _, size := range []*int{&limits.WindowSize, &limits.RoundSize, &limits.BundledSize, &limits.PendingSize, &limits.Fetch.BytesPerSecond, &limits.Fetch.BurstSize, &limits.Fetch.LinkRate} {
+				for _, size := range []*int{&limits.WindowSize, &limits.RoundSize, &limits.QueuedSize, &limits.BundledSize, &limits.PendingSize, &limits.Fetch.BytesPerSecond, &limits.Fetch.BurstSize, &limits.Fetch.LinkRate} {
 					*size = int(float64(*size) / byteFactor)
 				}
 			})

@@ -138,7 +138,8 @@ func (r *Relay) createCircuitParts(links *peers.Links, records *catalog.Catalog,
 	r.history = history.NewServer(r.runtime, r.replica, r.shards, history.Config{
 		RecentShare: newCircuits, OldShare: catchUp, FetchLimit: limits.Fetch,
 		HasLinkCapacity: func(height uint64) bool {
-			return !links.AreMostLinksQueued(maxPrecedingSize, peers.RankReplies(relayproto.KindMiddleReplies, height))
+			return !links.AreMostLinksQueued(maxPrecedingSize, peers.RankReplies(relayproto.KindMiddleReplies, height)) &&
+				!links.HasQueuedReplies(2*limits.QueuedSize, r.monitor.IsPeerUp)
 		},
 	})
 	links.RegisterGauge("dasnet_relay_old_heights_queued", "Old blocks with queued sample requests.", r.history.CountQueuedBlocks)

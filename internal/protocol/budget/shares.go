@@ -135,6 +135,7 @@ func Derive(network *roster.Network, role roster.Role) Sizes {
 		sizes[RepairedShards] = largestBlock
 	}
 	if role == roster.RoleRelay {
+		sizes[SendQueues] *= 2 // A failover queues the replies of several blocks, in two hops.
 		sizes[HistoricalBlocks], sizes[ShardWrites] = 4*largestBlock, 4*largestBlock
 		sizes[SampledSquares], sizes[ExitSquares], sizes[Rebuilds] = 48*mebibyte, 240*mebibyte, largestBlock
 		sizes[ParityRows], sizes[FetchedShards] = 3*largestBlock, 8*largestBlock

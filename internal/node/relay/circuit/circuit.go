@@ -28,6 +28,9 @@ type Limits struct {
 	LinkCircuitCount int
 	// An exit has WindowSize of replies in flight, or else one round of blocks with up to RoundSize, or one block.
 	WindowSize, RoundSize int
+	// An exit starts no round while over QueuedSize of replies are queued for relays that are up, and answers no new circuit
+	// beyond twice that. The backlog of the slower links would otherwise fill the send queues, which closes those links.
+	QueuedSize int
 	// SquareSize bounds the cells of the blocks that wait for a round, and those of a round, unless they are one block's.
 	SquareSize int
 	// An entry writes replies one by one while its bundles hold more than BundledSize.
@@ -39,7 +42,7 @@ func GetDefaultLimits(relayCount int, sizes budget.Sizes) Limits {
 	return Limits{
 		LinkCircuitCount: min(relayproto.MaxLinkCircuitCount, maxCircuitCount/relayCount),
 		WindowSize:       budget.ReplyWindowSize, RoundSize: budget.ReplyRoundSize,
-		SquareSize: sizes[budget.ExitSquares], BundledSize: sizes[budget.Bundles],
+		QueuedSize: sizes[budget.SendQueues] * 3 / 16, SquareSize: sizes[budget.ExitSquares], BundledSize: sizes[budget.Bundles],
 	}
 }
 

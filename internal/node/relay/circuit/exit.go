@@ -55,7 +55,9 @@ func newExit(config *Config, keys *onion.KeyCache, getProgress func(blockKey) (b
 	x := &exit{Config: config, keys: keys, middles: make([]middleCircuits, config.CountRelays())}
 	x.window = &window{
 		limits: config.Limits, getProgress: getProgress, stretchTimeout: config.Monitor.StretchTimeout,
-		pushRound: x.extendAndPush, setUnsampledBytes: config.SetUnsampledBytes, hasChanged: make(chan struct{}, 1),
+		areLinksFull: func() bool { return config.HasQueuedReplies(config.QueuedSize, config.Monitor.IsPeerUp) },
+		requestCheck: config.Rounds.WakeUp,
+		pushRound:    x.extendAndPush, setUnsampledBytes: config.SetUnsampledBytes, hasChanged: make(chan struct{}, 1),
 	}
 	x.requests = newRequestQueues(config, relayproto.KindExitRequests, relayproto.KindMiddleStatuses, onion.ExitLayerSize, x.acceptRequests)
 	peers.HandleFrames(x.Links, relayproto.KindExitCloses, relayproto.MaxBatchFrameSize, relayproto.DecodeCloses, x.handleCloses)

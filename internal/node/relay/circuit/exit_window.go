@@ -29,7 +29,10 @@ type window struct {
 	// neither a hold nor a certificate, so only an exit that is ahead of the others waits, and no wait is circular.
 	getProgress    func(blockKey) (isCertified, hasArrived bool)
 	stretchTimeout func(timeout, limit time.Duration) time.Duration
-	pushRound      func([]*slot)
+	areLinksFull   func() bool
+	// requestCheck causes a call of CheckDeadlines.
+	requestCheck func()
+	pushRound    func([]*slot)
 	// setUnsampledBytes makes the producer wait before the cache evicts a block that has yet to be pushed.
 	setUnsampledBytes func(size int)
 	hasChanged        chan struct{}
@@ -103,6 +106,10 @@ func (w *window) takeRound() (round []*slot) {
 		s.isCertified, _ = w.getProgress(s.blockKey)
 	}
 	slices.SortStableFunc(w.waiting, compareSlots)
+	if len(w.waiting) > 0 && len(w.waiting) <= maxWaitingCount && w.areLinksFull() {
+		w.requestCheck()
+		return nil
+	}
 	roundSize, squareSize := 0, 0
 	for index, next := range w.waiting {
 		earlierSize, limit := w.sumPrecedingSizes(next), w.limits.RoundSize

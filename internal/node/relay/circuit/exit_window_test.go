@@ -23,6 +23,7 @@ type testWindow struct {
 	admittedHeights         chan uint64
 	// heldCount counts the calls of pushBlock that have not returned.
 	heldCount      atomic.Int32
+	hasFullLinks   atomic.Bool
 	unsampledBytes atomic.Int64
 	roundCount     int
 }
@@ -35,6 +36,7 @@ func runWindowTest(t *testing.T, test func(w *testWindow)) {
 		w.window = &window{
 			limits: Limits{WindowSize: maxWindowSize, RoundSize: maxWindowSize, SquareSize: 8}, getProgress: getProgress,
 			stretchTimeout: func(timeout, _ time.Duration) time.Duration { return timeout }, pushRound: w.recordRound,
+			areLinksFull: w.hasFullLinks.Load, requestCheck: func() {},
 			setUnsampledBytes: func(size int) { w.unsampledBytes.Store(int64(size)) }, hasChanged: make(chan struct{}, 1),
 		}
 		ctx, cancel := context.WithCancel(t.Context())
@@ -162,5 +164,15 @@ func TestCertifiedBlocksBeyondTheHeldSquaresCountAgainstTheProducersCredit(t *te
 			w.hasArrived[uint64(index+1)] = true
 			w.requireAdmitted(rounds.CheckInterval, uint64(index+2))
 		}
+	})
+}
+
+func TestWindowStartsNoRoundWhileTheLinksAreFull(t *testing.T) {
+	runWindowTest(t, func(w *testWindow) {
+		w.hasFullLinks.Store(true)
+		w.requestSlots(1, true, 1, 2)
+		w.requireAdmitted(2 * maxSlotTimeout)
+		w.hasFullLinks.Store(false)
+		w.requireAdmitted(rounds.CheckInterval, 1, 2)
 	})
 }

@@ -1,6 +1,8 @@
 package peers
 
 import (
+	"math"
+
 	"github.com/baltra/dasnet/internal/node/relay/rounds"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
 	"github.com/baltra/dasnet/internal/transport"
@@ -27,4 +29,16 @@ func (l *Links) AreMostLinksQueued(totalSize int, maxRank uint64) bool {
 		}
 	}
 	return 2*queuedCount > connectedCount
+}
+
+// HasQueuedReplies reports whether over totalSize bytes of recent replies are queued for the selected relays.
+// Each counts only so far that a third of the relays cannot reach totalSize by not reading.
+func (l *Links) HasQueuedReplies(totalSize int, isSelected func(relayIndex int) bool) bool {
+	size, maxLinkSize := 0, totalSize/(l.CountRelays()/3+1)
+	for relayIndex := range l.CountRelays() {
+		if isSelected(relayIndex) {
+			size += min(l.Runtime.Mesh.GetQueuedSize(rounds.GetRelayID(relayIndex), math.MaxUint64), maxLinkSize)
+		}
+	}
+	return size > totalSize
 }
