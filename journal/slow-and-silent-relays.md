@@ -1,5 +1,7 @@
 # Slow relays shed circuits between blocks, and silence needs no certificate
 
+Draining and the ratings in this entry were later [deleted](relays-at-the-large-load.md#draining-is-deleted). The failure detection stayed.
+
 ## Problem
 
 On one-core machines with 192 relays and 50,000 light nodes, as the worst block's p99:
