@@ -49,6 +49,9 @@ and from 5.55 to 2.02 s in the burst. These are single runs at load averages of 
 **The queue costs even machines 60 to 100 ms of the certificate,** and more in the block after an outage. Part of it is the relays' precedence, which gains them only up to 45 ms, because the producer's link
 and their own bound them too. It stays, because the samples take 0.1 to 0.4 s longer than the certificate at the large load, and because nothing else measures a slow uplink.
 
+On unlimited links with round trips of 200 ms, the queue costs a process's first large block one round trip, and nothing afterwards at 32 MiB/s (`-mbit 0 -round-trip 200ms`).
+With 100 + 64 servers on separate machines, the median relay had K rows 0.61 s after the producer began, the median storage node after 0.72 s, and receipts took 1.1 to 1.3 s, also at the peak and in the outage.
+
 Three changes were not measured alone. Small replies have high priority. One core decodes one block at a time. Rows of later blocks no longer extend a stall timeout, which matters for forwarders that answer echoes and withhold their rows.
 
 ## Recovered blocks

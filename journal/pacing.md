@@ -52,6 +52,8 @@ After such a congestion, the members can hold the rate at three quarters of the 
 
 ## What remains
 
+- With the first rate of 1 Gbit/s, the second large block of a run reached its servers 0.63 s after it left the producer, instead of 1.05 s. The first still took 1.06 s, against 0.6 s later.
+  Cold memory and cold connections are the likely causes, and were not separated. Those runs had different rosters, of 82 and 164 servers.
 - The counters of light nodes' connections are not read, because phones lose packets for other reasons. Their writes are paced at the rate that the server links gave.
 - A loss at the receiver's link slows the sender's writes to all peers.
 - Reservations are served in order, and links take turns. The 780 writes to a relay's wallets therefore go before most frames of later blocks, but nothing orders the frames by height.

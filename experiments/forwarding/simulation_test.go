@@ -35,7 +35,8 @@ var (
 	relayCount    = flag.Int("relays", 6, "relays")
 	blockMiB      = flag.Int("block-mib", 1, "block length")
 	megabits      = flag.Int64("mbit", 1000, "each node's link rate")
-	isWideArea    = flag.Bool("wide-area", true, "three regions with round trips of 90, 145 and 240 ms, instead of 2 ms")
+	isWideArea    = flag.Bool("wide-area", true, "three regions with round trips of 90, 145 and 240 ms, instead of -round-trip")
+	roundTrip     = flag.Duration("round-trip", 2*time.Millisecond, "round trip of every link")
 	steadyCount   = flag.Int("steady", 2, "blocks before the burst")
 	interval      = flag.Duration("interval", 2*time.Second, "time between those")
 	burstCount    = flag.Int("burst", 3, "blocks of the burst")
@@ -155,7 +156,7 @@ func (s *server) publishCertificate(certified header.Header, certificate header.
 }
 
 func newConditions(storage []roster.NodeID) transporttest.Conditions {
-	conditions := transporttest.Conditions{Delay: time.Millisecond, BitsPerSecond: *megabits * 1e6, NodeBitsPerSecond: map[roster.NodeID]int64{}}
+	conditions := transporttest.Conditions{Delay: *roundTrip / 2, BitsPerSecond: *megabits * 1e6, NodeBitsPerSecond: map[roster.NodeID]int64{}}
 	if *isWideArea {
 		roundTrips := [3][3]time.Duration{{4, 90, 145}, {90, 4, 240}, {145, 240, 4}}
 		conditions.GetDelay = func(source, target roster.NodeID) time.Duration {
