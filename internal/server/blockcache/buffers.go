@@ -25,6 +25,9 @@ const (
 
 	// A block that expires within reserveHorizon provides the buffer of the next one.
 	reserveHorizon = 3 * time.Second
+	// The next buffer is written once the work on the last block is over. For blocks above expectedBlockSize
+	// it is written after largeReserveDelay, which still leaves a call per second time before a block 2 s later.
+	largeReserveDelay = 250 * time.Millisecond
 )
 
 // The buffer pool belongs to the process, so each reservation happens once.
@@ -79,16 +82,17 @@ func ReserveRemainingBuffers(ctx context.Context, runtime *service.Runtime, hasR
 
 // ReserveNextBuffers prepares the memory of the next block while the cache grows.
 func (c *Cache) ReserveNextBuffers(now time.Time) {
-	var size, count int
 	c.mutex.RLock()
-	oldest, hasRoom := c.recent.getOldest(), c.recent.getSize()+c.newestSize <= c.recent.account.GetLimit()
-	if oldest != nil && hasRoom && c.idle == nil && oldest.expiry.Sub(now) > reserveHorizon {
-		if now.Sub(c.newestTime) > idleSquareLifetime {
-			size, count = c.newestSize, decoderBufferCount
-		}
-		if c.pinned != nil { // Its square provides all but the buffer of the block.
-			count = min(count, 1)
-		}
+	size, count, delay := c.newestSize, decoderBufferCount, idleSquareLifetime
+	if size > expectedBlockSize {
+		delay = largeReserveDelay
+	}
+	oldest, hasRoom := c.recent.getOldest(), c.recent.getSize()+size <= c.recent.account.GetLimit()
+	switch {
+	case oldest == nil || !hasRoom || oldest.expiry.Sub(now) <= reserveHorizon || now.Sub(c.newestTime) <= delay:
+		count = 0
+	case c.pinned != nil || c.idle != nil: // Its square provides all but the buffer of the block.
+		count = 1
 	}
 	c.mutex.RUnlock()
 	bufferpool.Reserve(size, count)

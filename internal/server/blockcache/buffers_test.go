@@ -67,3 +67,27 @@ func TestFirstBlockOfTheLargeLoadNeedsNoNewBuffer(t *testing.T) {
 		t.Errorf("the planes of a square allocated %d bytes, expected less than one buffer", after.TotalAlloc-before.TotalAlloc)
 	}
 }
+
+func TestGrowingCacheHasTheNextBufferReadyAtTheLargeLoad(t *testing.T) {
+	const size = 12 << 20 // Larger than expectedBlockSize, and used by no other test.
+	for _, role := range []roster.Role{roster.RoleStorage, roster.RoleRelay} {
+		synctest.Test(t, func(t *testing.T) {
+			cache := New(newTestRuntime(role), nil)
+			for height := range uint64(6) {
+				var before, after runtime.MemStats
+				runtime.ReadMemStats(&before)
+				data := bufferpool.Allocate(size)
+				if runtime.ReadMemStats(&after); height > 0 && after.TotalAlloc-before.TotalAlloc >= size {
+					t.Errorf("%v: block %d needed a new buffer", role, height)
+				}
+				verified := header.Header{Height: height, Commitment: square.Commitment{BlockLength: size}}
+				block := &Block{Header: verified, Hash: verified.Hash(), data: data, userCount: 2} // It has no square to release.
+				cache.insertBlock(block)
+				cache.RetainSquare(block)
+				time.Sleep(time.Second)
+				cache.ReserveNextBuffers(time.Now())
+				time.Sleep(time.Second)
+			}
+		})
+	}
+}
