@@ -63,3 +63,11 @@ It read the ledger for every uncertified block at each insertion, and searched a
 so each new block was evicted by its successor before its certificate came, and exits never pushed it. That was a cause of the first collapse on separate machines.
 
 Now a block is checked once, when a third of the budget has arrived after it. The limit of 1,024 blocks is gone, which cut the 60 s short above 17 blocks a second.
+
+## Cold memory
+
+Servers wrote only buffers of 8 MiB in advance, and the next block's buffer only after 1.5 idle seconds, which a block every 2 s never leaves. On separate machines, the column
+repair that first touches those pages took 23% of a storage node's first minute. A server now writes one square of the sustained block size at its start, and the next buffer from 250 ms after a block.
+
+The second change alone, with 12 blocks of 32 MiB in three alternating runs on a heavily overloaded machine: a relay's mean decode took 159, 262 and 206 ms before, and 106, 152 and 185 ms after.
+The first change was not measured.
