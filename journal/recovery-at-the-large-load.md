@@ -65,4 +65,8 @@ In simulated time with links of 1 Gbit/s, 24 storage nodes and 16 relays, five r
 ## Small machines
 
 `light-recovery-many` fails on 8 slow cores before any recovery starts. Its 2,000 wallets verify two certificates a second each, which takes 7.2 cores at 1.8 ms. With 4.5 cores they reached 29,000 of
-140,000 verdicts, so few of them held cells of the later blocks. With shared signature checks and about 2 cores, the first wave's 590 MB of uploads took 22 s.
+140,000 verdicts, so few of them held cells of the later blocks. With shared signature checks every wallet has its cells, but the first wave still takes 108 core-seconds: 42 in wallets, 44 in relays and 22 in storage nodes.
+On a saturated machine that gave the first blocks after 23 s and missed the second wave, before and after these changes alike. Key agreements are 27% of the wallets' part, and proving the cells 29%.
+
+`large-fraud-proofs-at-rate-limit` passed on 4 shared cores, with 1.8 s for the block after the series. With 1.3 cores it missed P3, and the wallets' checks of rejection certificates were the largest cost.
+The 9.4 s that one slow machine showed for that block were not reproduced.
