@@ -52,6 +52,20 @@ Forwarding them at once let a colluding entry and exit match them by their timin
 and the last one leaves at least 12 heights before the epoch. With 100,000 wallets and 128 relays a batch has about 8 circuits per middle and exit, as many as a batch of renewals.
 That is computed: no guesser with two relays was run across a transition. The same change found that the first header of a linked epoch released no held circuit, because the limit counted from head 0.
 
+## A transition at the large load
+
+Two runs on machines in three sites had 32 MiB every 2 s, a lead of 36 heights, and replaced a quarter of the servers. The link was published during the first block, and the producer failed over at block 10.
+No block was missed. The fault-free p99 was about 2.5 s, and the target is 5 s:
+
+| p99 | 25,000 wallets, 32 relays | 50,000 wallets, 64 relays | Cause | Change |
+|---|---|---|---|---|
+| The blocks after the link | 8.1 s | 7.4 s | In the first run, wallet machines had no idle time for 12 s: 2,083 wallets on 8 cores each verified the link within an eighth of the notice | The download is spread over three eighths, and the summary's signatures are verified once |
+| The joins, apart from the failover | 4.8 s | 5.5 s | The second run had the batches of first circuits, which all middles sent at one moment. Two of its three slowest blocks in that phase coincide with them, and three slow relays were excluded | Each middle has its own phase |
+| The epoch's first block | 3.9 s | 4.3 s | The first run waited for the seal. In the second the block left after 60 ms, and its rows took 0.4 s longer than usual, probably on the new epoch's cold connections | |
+
+Neither change in the last column has been measured at that size. `go test ./internal/sampler/follower -run - -bench FollowLink` takes about 18 ms on a busy machine with 200 storage nodes and 128 relays.
+Its profile has 3 ms for each check of the signatures, and most of the rest for the new keys and the roster. The machine's noise hid the saved check in the wall time.
+
 ## The trust period
 
 Nothing proves to a wallet that a roster has *not* retired, and a date in a link is worthless against whoever forges the link. The only sound rule is the time since the

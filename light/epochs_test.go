@@ -122,15 +122,17 @@ func TestFirstCircuitsOfAnEpochReachTheirExitsInBatches(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		n.certifyBlocks(1, 1)
 		n.changeEpoch(n.replaceRelays(0), 97)
-		next, circuitCount, arrivalCount := n.clusters[2], 0, 0
+		// With one node per 2 s, a circuit that left its middle at once would arrive at its exit alone.
+		next, sums, counts := n.clusters[2], map[string]float64{}, map[string]float64{}
 		for height := uint64(2); height < 90; height++ {
 			n.certifyBlocks(height, height)
-			if count := next.SumMetric("dasnet_relay_exit_circuits", next.Relays...); count > circuitCount {
-				circuitCount, arrivalCount = count, arrivalCount+1
+			for _, hop := range []string{"middle", "exit"} {
+				counts[hop] = float64(next.SumMetric("dasnet_relay_"+hop+"_circuits", next.Relays...))
+				sums[hop] += counts[hop]
 			}
 		}
-		if arrivalCount > 7 || circuitCount < 8*nodeCount {
-			t.Errorf("%d circuits reached their exits at %d heights, expected at least %d at no more than 7", circuitCount, arrivalCount, 8*nodeCount)
+		if meanDelay := sums["middle"]/counts["middle"] - sums["exit"]/counts["exit"]; meanDelay < 3 || counts["exit"] < 8*nodeCount {
+			t.Errorf("%v circuits reached their exits after a mean of %.1f heights, expected at least %d after about 6", counts["exit"], meanDelay, 8*nodeCount)
 		}
 	})
 }

@@ -158,8 +158,10 @@ func (m *middle) isBatchDue() bool {
 	if network.FirstHeight == 0 || m.headerHeight > 0 || m.GetHead() > 0 {
 		return true
 	}
-	previous := m.joinBatchIndex
-	m.joinBatchIndex = time.Now().UnixNano() / int64(joinBatchLength*network.MinBlockInterval)
+	// Each middle has its own phase, so that the exits' key agreements do not all fall into one block of the running epoch.
+	previous, period := m.joinBatchIndex, joinBatchLength*network.MinBlockInterval
+	phase := period * time.Duration(m.Runtime.Self.Index) / time.Duration(len(m.entries))
+	m.joinBatchIndex = time.Now().Add(phase).UnixNano() / int64(period)
 	return m.joinBatchIndex != previous
 }
 
