@@ -42,6 +42,8 @@ Above 1% of loss the controller falls to 0.85 of the last rate without losses, a
   10 Gbit/s the first nine large blocks are therefore slower than they could be, though no slower than the design's.
 - **Accelerating the increase after a first loss** overshot by 30%, and lost 1.5% in one run of the model in three. It accelerates only before any loss.
 - **Decreasing from the rate that lost packets** can leave it too high after a large increase. The controller first undoes that increase.
+- **Treating every loss as the uplink's.** When a quarter of 64 relays went silent, the others' downlinks overflowed, and they then sent only 80 to 88 MB/s for 25 s while they needed 100. That matches the pacer's floor, though its rate was not recorded.
+  Light losses now leave a rate that the uplink has carried, and the rate returns to it within seconds after brief heavy ones. That has tests, and was not measured on separate machines.
 - **A threshold of 2%** left three bursts in a row with losses, each 230 ms late.
 - **Reserving one write at a time.** A row of 128 KiB exceeded the write by its header, and that rest would have waited for the turns of all other links. A link reserves whole frames, and a write holds 160 KiB.
 

@@ -20,6 +20,11 @@ const (
 	probeStep = 0.0003
 	// minRateFraction of the highest delivery rate is the least rate, so peers that feign losses achieve little.
 	minRateFraction = 0.75
+	// Losses below heavyLossFraction, at a rate that the uplink has carried without any, are probably at the receivers.
+	// They leave provenRateFraction of that rate.
+	heavyLossFraction, provenRateFraction = 0.1, 0.97
+	// maxHeavyLossCount heavy losses refute that rate, unless it holds in between. After fewer, the rate returns to it.
+	maxHeavyLossCount = 5
 	// peakDecayFactor lowers that highest rate with each congestion of many links, because the uplink may have become slower.
 	peakDecayFactor = 0.98
 )
@@ -40,6 +45,9 @@ type controller struct {
 	// rate is in bytes per second. 0 means unlimited.
 	rate     float64
 	peakRate float64
+	// provenRate is the highest rate without losses. It is at most wideAreaRate, because a short burst passes at any rate.
+	provenRate     float64
+	heavyLossCount int
 	// previousRate is the rate before the latest increase.
 	previousRate float64
 	// congestedRate is the last rate without losses before the latest congestion, or 0. clearCount rounds have tested the rate since.
@@ -58,24 +66,35 @@ func (c *controller) addRound(r round) {
 	case isCongested && r.isLossWidespread && isUntested && (c.rate == 0 || c.rate > 2*c.peakRate):
 		c.rate, c.congestedRate = c.peakRate, 0
 	case isCongested && c.rate > 0:
-		c.decreaseRate(r.isLossWidespread)
+		c.decreaseRate(r)
 	case r.waitDuration >= minWaitDuration:
 		c.clearCount++
+		if c.rate >= provenRateFraction*provenRateFraction*c.provenRate {
+			c.provenRate, c.heavyLossCount = max(c.provenRate, min(c.rate, wideAreaRate)), 0
+		}
 		c.previousRate, c.rate = c.rate, c.rate*c.getIncreaseFactor()
 	}
 }
 
-func (c *controller) decreaseRate(isLossWidespread bool) {
+func (c *controller) decreaseRate(r round) {
+	lossyRate := c.rate
 	if c.clearCount > 0 {
 		c.rate = c.previousRate
 	}
 	if c.clearCount > 0 || c.congestedRate == 0 {
 		c.congestedRate = c.rate
 	}
-	if isLossWidespread {
+	if r.isLossWidespread {
 		c.peakRate *= peakDecayFactor
 	}
 	minRate := minRateFraction * c.peakRate
+	if r.isLossWidespread && float64(r.lostPackets) > heavyLossFraction*float64(r.sentPackets) && lossyRate <= c.provenRate {
+		if c.heavyLossCount++; c.heavyLossCount >= maxHeavyLossCount {
+			c.provenRate, c.heavyLossCount = 0, 0
+		}
+	} else {
+		minRate = max(minRate, provenRateFraction*c.provenRate)
+	}
 	if !c.hadWidespreadLoss {
 		minRate = max(minRate, wideAreaRate)
 	}
@@ -90,5 +109,6 @@ func (c *controller) getIncreaseFactor() float64 {
 	case c.congestedRate == 0:
 		return 1 + (increaseFactor-1)*float64(max(1, c.clearCount+1-slowIncreaseCount))
 	}
-	return min(increaseFactor, max(c.congestedRate*decreaseFactor/c.rate, 1+probeStep*float64(c.clearCount)))
+	targetRate := max(c.congestedRate*decreaseFactor, provenRateFraction*c.provenRate)
+	return min(increaseFactor, max(targetRate/c.rate, 1+probeStep*float64(c.clearCount)))
 }
