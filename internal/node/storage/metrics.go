@@ -1,8 +1,6 @@
 package storage
 
 import (
-	"sync/atomic"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -14,32 +12,34 @@ type metrics struct {
 	abstentions    *prometheus.CounterVec
 	corruptFiles   prometheus.Counter
 	scrubbedBytes  prometheus.Counter
-	repairedBlocks *readableCounter
 	repairFailures prometheus.Counter
 	decodedRepairs prometheus.Counter
 }
 
-// readableCounter is a counter whose value the status also reports.
-type readableCounter struct{ atomic.Uint64 }
-
-func (c *readableCounter) Inc() { c.Add(1) }
+// countRepairBacklog is at least 1 for a closed epoch that is still catching up, because /readyz covers only the active one.
+func (n *node) countRepairBacklog() int {
+	if n.runtime.Epoch.IsClosed() && !n.replica.IsCaughtUp() {
+		return max(1, n.repairs.countBacklog())
+	}
+	return n.repairs.countBacklog() + int(n.replica.CountUnsyncedHeights())
+}
 
 // registerMetrics also serves the progress of repairs to status requests.
 func registerMetrics(n *node) metrics {
-	factory, repairedBlocks := promauto.With(n.runtime.Metrics), new(readableCounter)
+	factory, progress := promauto.With(n.runtime.Metrics), &n.runtime.Repairs
+	progress.SetBacklog(n.runtime, n.countRepairBacklog)
 	factory.NewCounterFunc(prometheus.CounterOpts{
-		Name: "dasnet_storage_repaired_blocks_total", Help: "Blocks whose custody shards were repaired.",
-	}, func() float64 { return float64(repairedBlocks.Load()) })
-	countBacklog := func() int { return n.repairs.countBacklog() + int(n.replica.CountUnsyncedHeights()) }
+		Name: "dasnet_storage_repaired_blocks_total", Help: "Blocks whose custody shards were repaired, in all epochs.",
+	}, func() float64 { return float64(progress.CountRepaired()) })
 	inspection.ServeRoleStatus(n.runtime.Mesh, func() inspection.RoleReport {
-		return inspection.RoleReport{RepairBacklog: countBacklog(), RepairedCount: repairedBlocks.Load()}
+		return inspection.RoleReport{RepairBacklog: progress.CountBacklog(), RepairedCount: progress.CountRepaired()}
 	})
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "dasnet_storage_repair_backlog", Help: "Certified blocks whose custody shards are missing, and old heights whose headers are not synchronized yet.",
-	}, func() float64 { return float64(countBacklog()) })
+		Name: "dasnet_storage_repair_backlog", Help: "Certified blocks whose custody shards are missing, and old heights whose headers are not synchronized yet, in all epochs.",
+	}, func() float64 { return float64(progress.CountBacklog()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "dasnet_storage_pending_votes", Help: "Votes of this node that await a certificate.",
 	}, func() float64 { return float64(n.certifier.CountPendingVotes()) })
@@ -50,7 +50,6 @@ func registerMetrics(n *node) metrics {
 		}, []string{"reason"}),
 		corruptFiles:   newCounter("dasnet_storage_corrupt_files_total", "Shard files found torn or corrupt."),
 		scrubbedBytes:  newCounter("dasnet_storage_scrubbed_bytes_total", "Bytes verified by the background scrub."),
-		repairedBlocks: repairedBlocks,
 		repairFailures: newCounter("dasnet_storage_repair_failures_total", "Failed attempts to repair a block."),
 		decodedRepairs: newCounter("dasnet_storage_repair_decodings_total", "Attempts to repair a block by downloading all of it."),
 	}

@@ -133,7 +133,7 @@ func (r *repairer) repairBlock(ctx context.Context, block missingBlock, isRetry 
 	switch {
 	case isStored():
 		r.recoverer.FinishRecovery(key.Hash, recovery.StateAvailable)
-		r.metrics.repairedBlocks.Inc()
+		r.runtime.Repairs.RecordRepair()
 		return nil
 	case errors.Is(err, retrieval.ErrUnavailable) || errors.Is(err, context.DeadlineExceeded):
 		r.recoverer.StartRecovery(block.record)

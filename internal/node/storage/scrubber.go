@@ -86,7 +86,7 @@ func (s *scrubber) replaceFile(ctx context.Context, key shardstore.Key) int {
 		err = s.writeDurably(record.Header, func() error { return s.shards.ReplaceFile(record.Header, roots, shards) })
 	}
 	if err == nil {
-		s.metrics.repairedBlocks.Inc()
+		s.runtime.Repairs.RecordRepair()
 	} else {
 		s.metrics.repairFailures.Inc()
 	}

@@ -65,7 +65,7 @@ type Report struct {
 type RoleReport struct {
 	// ProducerState is "active", "standby" or "waiting".
 	ProducerState string `json:"producer_state,omitempty"`
-	// RepairBacklog counts the blocks whose custody shards are missing, and RepairedCount those restored since the start.
+	// RepairBacklog counts the blocks whose custody shards are missing, and RepairedCount those restored since the start, in all epochs.
 	RepairBacklog int    `json:"repair_backlog,omitzero"`
 	RepairedCount uint64 `json:"repaired_blocks,omitzero"`
 }

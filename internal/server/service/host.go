@@ -71,6 +71,7 @@ type Host struct {
 	Metrics *prometheus.Registry
 	// LightTraffic counts a relay's links to light nodes, for the trace.
 	LightTraffic traffic.Counter
+	Repairs      Repairs
 
 	lock       *DirectoryLock
 	lockFile   requiredPaths

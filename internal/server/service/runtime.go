@@ -172,6 +172,7 @@ func (r *Runtime) Run(ctx context.Context, tasks ...Task) error {
 // Close closes the mesh, and the Host if the Runtime has its own. It is idempotent.
 func (r *Runtime) Close() {
 	r.runtimes.CompareAndDelete(r.Epoch.number, r)
+	r.Repairs.backlogs.Delete(r)
 	if r.managedMesh != nil {
 		r.managedMesh.Close()
 	}
