@@ -51,6 +51,9 @@ func printNetworkSizing(output io.Writer, network *roster.Network, walletCount i
 	if walletCount < onlineCount {
 		fmt.Fprintf(table, "warning\t%s wallets are too few to rely on for such a block if every server loses it\n", formatCount(walletCount))
 	}
+	for _, warning := range estimate.ListWalletWarnings() {
+		fmt.Fprintf(table, "warning\t%s\n", warning)
+	}
 	return table.Flush()
 }
 

@@ -59,3 +59,16 @@ func TestShowPrintsTheNeedsOfEveryRole(t *testing.T) {
 		}
 	}
 }
+
+func TestShowWarnsAboutMoreWalletsThanTheRelaysCarry(t *testing.T) {
+	generateMemberFiles(t)
+	expectOperatorOutput(t, "network create --name demo keys --limits large", "wrote")
+	for flags, expectsWarnings := range map[string]bool{"": false, "--wallets 50000": true} {
+		output := expectOperatorOutput(t, "network show network.toml "+flags, "Needs of one node")
+		for _, warning := range []string{"more than a 1 Gbit/s link: add relays", "set their GOMEMLIMIT"} {
+			if strings.Contains(output, warning) != expectsWarnings {
+				t.Errorf("output is %q, expected %q in it: %t", output, warning, expectsWarnings)
+			}
+		}
+	}
+}

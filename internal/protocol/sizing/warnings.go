@@ -50,6 +50,18 @@ func ListWarnings(network *roster.Network) (warnings []string) {
 	return warnings
 }
 
+// ListWalletWarnings describes what the wallets of e demand of a relay beyond the usual link and the default memory limit.
+func (e Estimate) ListWalletWarnings() (warnings []string) {
+	if rate := max(e.Relay.SentRate, e.Relay.ReceivedRate); rate > usableLinkRate {
+		warnings = append(warnings, fmt.Sprintf("each relay carries %s, which needs more than a 1 Gbit/s link: add relays, or lower the rate limits", FormatRate(rate)))
+	}
+	if e.Relay.Memory > budget.ResidentLimit {
+		warnings = append(warnings, fmt.Sprintf("each relay needs more than the default memory limit of %s: add relays, or set their GOMEMLIMIT",
+			humanize.IBytes(uint64(budget.ResidentLimit))))
+	}
+	return warnings
+}
+
 // FormatRate writes bytesPerSecond in bits per second, with three digits.
 func FormatRate(bytesPerSecond float64) string {
 	value, prefix := humanize.ComputeSI(max(8*bytesPerSecond, 1))
