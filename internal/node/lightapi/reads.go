@@ -44,6 +44,9 @@ func (a readAPI) serveRange(writer http.ResponseWriter, request *http.Request) {
 		if err != nil {
 			return light.Inclusion{}, err
 		}
+		if block.hash != nil && *block.hash == (light.Hash{}) { // In a light.Range it would select any header.
+			return light.Inclusion{}, errors.New("header_hash is zero, expected the hash of a header")
+		}
 		offsetText, lengthText := cmp.Or(request.URL.Query().Get("offset"), "0"), request.URL.Query().Get("length")
 		offset, offsetErr := strconv.Atoi(offsetText)
 		length, lengthErr := strconv.Atoi(lengthText)

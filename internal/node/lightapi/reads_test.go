@@ -56,6 +56,7 @@ func TestReadRoutesReturnOnlyVerifiedBytesOfAvailableBlocks(t *testing.T) {
 		requireReply(fmt.Sprintf("/v1/commitments/0x%x", commitment[:len(commitment)-1]), 422, `"status":"unknown"`)
 		requireReply("/v1/commitments/0xzz", 400, "hexadecimal")
 		requireReply("/v1/ranges/1?offset=71&length=200", 502, "proof is invalid")
+		requireReply("/v1/ranges/1?offset=70&length=200&header_hash="+strings.Repeat("0", 64), 400, "header_hash is zero")
 		requireReply("/v1/ranges/1", 400, "length")
 		requireReply("/v1/ranges/1?length=0", 400, "is empty")
 		requireReply("/v1/ranges/1?length=1&gateway=x", 400, "unknown query parameter")
