@@ -48,7 +48,9 @@ func registerMetrics(n *node) metrics {
 		abstentions: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "dasnet_storage_abstentions_total", Help: "Verified blocks that this node refused to sign.",
 		}, []string{"reason"}),
-		corruptFiles:   newCounter("dasnet_storage_corrupt_files_total", "Shard files found torn or corrupt."),
+		corruptFiles: n.runtime.GetSharedCounter(prometheus.CounterOpts{
+			Name: "dasnet_storage_corrupt_files_total", Help: "Shard files found torn or corrupt, in all epochs.",
+		}),
 		scrubbedBytes:  newCounter("dasnet_storage_scrubbed_bytes_total", "Bytes verified by the background scrub."),
 		repairFailures: newCounter("dasnet_storage_repair_failures_total", "Failed attempts to repair a block."),
 		decodedRepairs: newCounter("dasnet_storage_repair_decodings_total", "Attempts to repair a block by downloading all of it."),

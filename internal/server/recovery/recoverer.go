@@ -58,7 +58,7 @@ func NewRecoverer(runtime *service.Runtime, replica *dispersal.Replica) *Recover
 		rebuiltCount: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "dasnet_recovery_rebuilt_total", Help: "Blocks that this node rebuilt from light nodes' cells.",
 		}),
-		insufficientCount: metrics.NewCounter(prometheus.CounterOpts{
+		insufficientCount: runtime.GetSharedCounter(prometheus.CounterOpts{
 			Name: "dasnet_recovery_insufficient_total", Help: "Recovery attempts in which light nodes supplied too few cells.",
 		}),
 		wakeup: make(chan struct{}, 1),

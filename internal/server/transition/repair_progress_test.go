@@ -41,5 +41,12 @@ func TestRepairProgressIncludesRetainedEpochs(t *testing.T) {
 		c.Start(oldPeers...)
 		waitForMetric("dasnet_storage_repaired_blocks_total 2")
 		waitForMetric("dasnet_storage_repair_backlog 0")
+
+		c.Stop(member)
+		files, _ := filepath.Glob(filepath.Join(c.GetDirectory(member), "shards", "*", "*"))
+		c.RequireNoError(os.Truncate(files[0], 100))
+		c.Start(member)
+		time.Sleep(5 * time.Second)
+		waitForMetric("dasnet_storage_corrupt_files_total 1")
 	})
 }
