@@ -60,7 +60,7 @@ No block was missed. The fault-free p99 was about 2.5 s, and the target is 5 s:
 | p99 | 25,000 wallets, 32 relays | 50,000 wallets, 64 relays | Cause | Change |
 |---|---|---|---|---|
 | The blocks after the link | 8.1 s | 7.4 s | In the first run, wallet machines had no idle time for 12 s: 2,083 wallets on 8 cores each verified the link within an eighth of the notice | The download is spread over three eighths, and the summary's signatures are verified once |
-| The joins, apart from the failover | 4.8 s | 5.5 s | The second run had the batches of first circuits, which all middles sent at one moment. Two of its three slowest blocks in that phase coincide with them, and three slow relays were excluded | Each middle has its own phase |
+| The joins, apart from the failover | 4.8 s | 5.5 s | The second run had the batches of first circuits, which all middles sent at one moment. Both of its peaks in that phase, at heights 21 and 30 to 32, coincide with them | Each middle has its own phase |
 | The epoch's first block | 3.9 s | 4.3 s | The first run waited for the seal. In the second the block left after 60 ms, and its rows took 0.4 s longer than usual, probably on the new epoch's cold connections | |
 
 Neither change in the last column has been measured at that size. `go test ./internal/sampler/follower -run - -bench FollowLink` takes about 18 ms on a busy machine with 200 storage nodes and 128 relays.
