@@ -152,6 +152,43 @@ func TestOldHeightsAreSkippedOnlyOnTheWordOfAQuorum(t *testing.T) {
 	})
 }
 
+// A third of each role missed a block, and another third lost its disks. The holders leave after they have completed the start quorum.
+func TestServersThatLackAHeightDoNotConfirmItsAbsenceToEachOther(t *testing.T) {
+	for name, height := range map[string]uint64{"Old": 5, "Recent": historyHead - 2*headersync.PageHeightCount} {
+		t.Run(name, func(t *testing.T) {
+			runHistoryTest(t, 6, []uint64{height, historyHead}, func(t *testing.T, cluster *storagetest.Cluster, history *storagetest.History) {
+				nodes, holders := slices.Concat(cluster.Storage[:4], cluster.Relays[:4]), slices.Concat(cluster.Storage[4:], cluster.Relays[4:])
+				history.LowestHeight.Store(historyHead - headersync.TipHeightCount)
+				if name == "Old" {
+					history = storagetest.NewHistoryOfRecords(history.Square, slices.Insert(history.Records, 1,
+						cluster.NewHistory(history.Square, []uint64{headersync.RecentHeightCount - headersync.PageHeightCount}).Records...))
+					history.LowestHeight.Store(headersync.RecentHeightCount - headersync.PageHeightCount + 1)
+				}
+				cluster.StartHistoryServers(history, holders...)
+				cluster.StartNodes(nodes...)
+				time.Sleep(2 * headersync.RequestTimeout)
+				cluster.StopNodes(holders...)
+				time.Sleep(time.Minute)
+				for _, node := range cluster.Storage[:4] {
+					if answersLookup(t.Context(), cluster, node, retrieval.KindGetHeight, encodeHeight(height)) {
+						t.Errorf("%v reports the certified height %d as absent", node, height)
+					}
+				}
+				history.LowestHeight.Store(0)
+				cluster.StartHistoryServers(history, holders...)
+				time.Sleep(2 * headersync.PageInterval)
+				for _, node := range cluster.Storage[:4] {
+					_, err := cluster.FindHeight(t.Context(), node, height)
+					cluster.RequireNoError(err)
+					if !answersLookup(t.Context(), cluster, node, retrieval.KindGetHeight, encodeHeight(height+1)) {
+						t.Errorf("%v gives no answer for the unused height %d", node, height+1)
+					}
+				}
+			})
+		})
+	}
+}
+
 func TestCatchUpStoresNoInvalidCertificateOfABatch(t *testing.T) {
 	runHistoryTest(t, 6, storagetest.ListHeights(1, 64), func(t *testing.T, cluster *storagetest.Cluster, history *storagetest.History) {
 		node := cluster.Relays[0]

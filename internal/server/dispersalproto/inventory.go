@@ -45,6 +45,7 @@ type Inventory struct {
 	// PreviousHeight is its highest height below the range with a record, or 0.
 	PreviousHeight uint64
 	// IsCurrent means that the server has run without a loss of records since it fetched those of a start quorum.
+	// Except in a tip, it has also fetched every height above PreviousHeight.
 	IsCurrent bool
 	// Summaries are in ascending order of height.
 	Summaries []ledger.Summary

@@ -78,7 +78,7 @@ func (c *catchUp) fillRecentHeights(syncedHead uint64, mode pageMode) (head, uns
 
 func (c *catchUp) fillOldHeights(lastHeight, syncedHead uint64) {
 	startTime := time.Now()
-	fill := gapFill{syncedHead: syncedHead, mode: pageFromQuorum, onProgress: c.unsyncedHeight.Store}
+	fill := gapFill{syncedHead: syncedHead, mode: pageOld, onProgress: c.unsyncedHeight.Store}
 	if c.syncer.fillGaps(c.ctx, lastHeight, fill); c.ctx.Err() == nil {
 		c.unsyncedHeight.Store(0)
 		c.syncer.Runtime.Logger.Info("caught up with the old headers", "duration", time.Since(startTime).Round(time.Millisecond))
@@ -128,22 +128,22 @@ func (s *Syncer) getFinishedCatchUp() *catchUp {
 func (c *catchUp) becomeCurrent(syncedHead uint64) (head, unsyncedHeight uint64) {
 	network, start := c.syncer.Runtime.Network, time.Now()
 	c.waitForTips(func() error {
-		if err := c.checkStartQuorum(); err != nil || time.Since(start) >= RequestTimeout {
+		if err := c.syncer.checkStartQuorum(c.hasAnswered, c.isPeerCurrent); err != nil || time.Since(start) >= RequestTimeout {
 			return err
 		}
 		return network.CheckCount(roster.RoleRelay, len(network.Relays)/2+1, c.hasAnswered)
 	})
-	head, unsyncedHeight = c.fillRecentHeights(syncedHead, pageFromAll)
+	head, unsyncedHeight = c.fillRecentHeights(syncedHead, pageRecent)
 	c.isCurrent.Store(c.ctx.Err() == nil)
 	return head, unsyncedHeight
 }
 
 // checkStartQuorum waits for no member that a link names as lost, once the epoch is closed. The server then
 // casts no first vote, so a header that only those members knew cannot lose its height.
-func (c *catchUp) checkStartQuorum() error {
-	runtime := c.syncer.Runtime
+func (s *Syncer) checkStartQuorum(hasAnswered, isCurrent func(roster.NodeID) bool) error {
+	runtime := s.Runtime
 	network := runtime.Network
-	err := network.CheckStartQuorum(c.hasAnswered, c.isPeerCurrent)
+	err := network.CheckStartQuorum(hasAnswered, isCurrent)
 	if err == nil || !runtime.Epoch.IsClosed() {
 		return err
 	}
@@ -152,10 +152,10 @@ func (c *catchUp) checkStartQuorum() error {
 		member, _ := network.GetMember(node)
 		return !chain.IsLost(member.IdentityKey)
 	}
-	if network.CheckStartQuorum(mayReturn, c.isPeerCurrent) == nil {
+	if network.CheckStartQuorum(mayReturn, isCurrent) == nil {
 		return err
 	}
-	return network.CheckCount(roster.RoleStorage, network.Quorum(), c.hasAnswered)
+	return network.CheckCount(roster.RoleStorage, network.Quorum(), hasAnswered)
 }
 
 // checkEitherRole ends a relay's catch-up. Its vote excludes no other header, so it needs only

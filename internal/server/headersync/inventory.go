@@ -52,15 +52,17 @@ func (s *Syncer) serveInventory(_ context.Context, _ roster.NodeID, payload []by
 		s.servedCatchUpCount.Add(1)
 		heights = dispersalproto.HeightRange{}
 	}
-	wasCurrent, head := s.IsCurrent(), s.Ledger.Head()
+	wasCurrent, unsyncedHeight, head := s.IsCurrent(), s.GetUnsyncedHeight(), s.Ledger.Head()
 	inventory := dispersalproto.Inventory{Head: head}
-	if heights == (dispersalproto.HeightRange{}) {
+	isTip := heights == dispersalproto.HeightRange{}
+	if isTip {
 		heights = dispersalproto.HeightRange{First: head - min(head, TipHeightCount), Last: math.MaxUint64}
 		inventory.PrunedHeight, inventory.Summaries = s.listTip(heights)
 	} else {
 		inventory.PrunedHeight, inventory.Summaries = s.Ledger.GetAdmissionFloor(), s.Ledger.ListSummaries(heights.First, heights.Last, dispersalproto.MaxInventoryCount)
 	}
 	inventory.PreviousHeight = s.Ledger.FindHeightBelow(heights.First)
-	inventory.IsCurrent = wasCurrent && s.IsCurrent() // The reads above may have met an I/O error.
+	isSynced := isTip || inventory.PreviousHeight >= unsyncedHeight
+	inventory.IsCurrent = wasCurrent && isSynced && s.IsCurrent() // The reads above may have met an I/O error.
 	return inventory.Encode(), nil
 }

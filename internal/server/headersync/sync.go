@@ -41,12 +41,10 @@ const (
 	pageFromSample pageMode = iota
 	// pagePeriodic is pageFromSample with requests that may be deferred.
 	pagePeriodic
-	// pageFromAll asks all remaining peers before it takes a height as skipped,
-	// because a single one may have a disk that is not old.
-	pageFromAll
-	// pageFromQuorum is pageFromAll, and fails unless those that answer pass checkHistoryQuorum.
-	// The start quorum does not suffice for it, because its members may have left since.
-	pageFromQuorum
+	// pageRecent and pageOld ask all remaining peers before they take a height as skipped, because a single one may have a
+	// disk that is not old. Those that answer must pass checkPageQuorum, because the members of the start quorum may have left since.
+	pageRecent
+	pageOld
 )
 
 // getSyncFloor returns the highest height that anti-entropy skips. A fetched
@@ -170,12 +168,15 @@ func (s *Syncer) findGap(page dispersalproto.HeightRange, flags ledger.Flags) (g
 	return gap
 }
 
-// checkHistoryQuorum accepts the servers on whose word an old height counts as skipped.
-func (s *Syncer) checkHistoryQuorum(hasAnswered func(roster.NodeID) bool) error {
-	if s.Runtime.Self.Role == roster.RoleRelay {
+// checkPageQuorum accepts the servers whose answers let a height count as skipped. A reader believes a quorum of storage nodes
+// that a block does not exist, so those need a start quorum. A relay skips an old height on less, and is therefore no evidence for one.
+func (s *Syncer) checkPageQuorum(mode pageMode, hasAnswered func(roster.NodeID) bool, current roster.NodeSet) error {
+	if mode == pageOld && s.Runtime.Self.Role == roster.RoleRelay {
 		return s.checkEitherRole(hasAnswered)
 	}
-	return s.Runtime.Network.CheckCount(roster.RoleStorage, s.Runtime.Network.Quorum(), hasAnswered)
+	return s.checkStartQuorum(hasAnswered, func(node roster.NodeID) bool {
+		return current.Has(node) && (mode == pageRecent || node.Role == roster.RoleStorage)
+	})
 }
 
 // syncPage merges page from one peer after another, until two have answered and neither
@@ -191,7 +192,7 @@ func (s *Syncer) syncPage(ctx context.Context, page dispersalproto.HeightRange, 
 	var requests sync.WaitGroup
 	var mutex sync.Mutex
 	previousHeight, finished, lock := s.Ledger.FindHeightBelow(page.First), make(chan struct{}, 1), newMergeLock(RequestTimeout)
-	asked, answered := roster.NodeSet{}, roster.NodeSet{}
+	asked, answered, current := roster.NodeSet{}, roster.NodeSet{}, roster.NodeSet{}
 	// Peers that are catching up themselves have a page before they have the next one.
 	hasPrevious := func() bool { return max(previousHeight, s.getSyncFloor()) >= page.First-1 }
 	isContiguous := func() bool { return hasPrevious() && s.findGap(page, ledger.FlagHeader).Last == 0 }
@@ -205,6 +206,7 @@ func (s *Syncer) syncPage(ctx context.Context, page dispersalproto.HeightRange, 
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
+			current[peer] = inventory.IsCurrent
 			previousHeight = max(previousHeight, min(inventory.PreviousHeight, page.First-1))
 			if answered[peer] = true; len(answered) >= 2 && isContiguous() {
 				cancel()
@@ -218,7 +220,7 @@ func (s *Syncer) syncPage(ctx context.Context, page dispersalproto.HeightRange, 
 		}
 	}
 	requests.Wait()
-	if mode >= pageFromAll && !isContiguous() {
+	if mode >= pageRecent && !isContiguous() {
 		// A whole page from each of hundreds of peers would cost megabytes for every unused height.
 		gap := s.findGap(page, decidedFlags)
 		if !hasPrevious() || gap.Last == 0 {
@@ -233,7 +235,7 @@ func (s *Syncer) syncPage(ctx context.Context, page dispersalproto.HeightRange, 
 	switch {
 	case len(answered) == 0:
 		timing.Sleep(ctx, syncRetryInterval)
-	case mode == pageFromQuorum && !isContiguous() && s.checkHistoryQuorum(hasAnswered) != nil:
+	case mode >= pageRecent && !isContiguous() && s.checkPageQuorum(mode, hasAnswered, current) != nil:
 		timing.Sleep(ctx, PageInterval)
 	default:
 		return previousHeight
