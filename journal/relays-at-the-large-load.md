@@ -10,6 +10,7 @@ A quarter and a half of the large load ran on separate machines, with the same b
 | 1. Before | 2.5 to 3.6 | 6.8 | Collapse: 75% of the light nodes missed blocks |
 | 2. The window, stall margins and the cache's eviction; the transport's pacer | 2.2 to 2.7 | 3.0 to 5.0 | 33.8; median 9 |
 | 3. Recent heights, ranks, credit, links as load; half size | 2.2 to 2.6 | 2.6 to 3.7 | 29; the blocks of the fault 13, median 8 |
+| 4. The sum over all links, the peak load, the pacer's recovery; noisy hosts | 2.1 to 2.7 | 3.1 to 5.4 | 11.6; median 6 to 7.6 |
 
 The limit: a relay sends and receives about 80 MB per block, and 100 MB without a quarter of the relays. At one block per second its link is then 85% full. The blocks that pass
 during the detection must be sent again for 58% of the circuits, so with perfect order every block is about 4 s late, or 7 s in all.
@@ -43,6 +44,9 @@ In the same run the pacer stayed at 80 to 88 MB/s for 25 s, below the 100 that t
 
 **Full links were slack.** The load meter saw idle cores, so relays excluded a slightly slower peer into links that were 65% full. Queued links now count as load.
 
+**A failover is load before it is measured.** In run 4, a few relays excluded seven healthy peers 3 to 6 s after the fault, at a measured load of 40 to 49. That probably made the first lost block take 11.6 s, against a median of 6.
+Each failed peer now raises the peak load at once. No run on separate machines has that change.
+
 ## Draining is deleted
 
 It moved 73,000 of 400,000 circuits in ten blocks without a fault. On separate machines it gained nothing at the worst block's p99 (1.3 to 1.45 s without, 1.1 to 1.6 with), and the kill of a third took 4.6 s instead of 3.5.
@@ -73,6 +77,7 @@ The next keepalive now leaves after 1 s in which no relay is heard, and the late
 
 ## What stands in the way
 
-- **The outage has not been measured below 8 s,** and the model gives 9.7. It leaves 15% of the link for catching up.
+- **The outage takes 11.6 s,** and 9.7 in the model. It leaves 15% of the link for catching up. In run 4 the last exit trailed by 4 to 6.5 s for ten blocks, while the median one was on time.
+- **The load misses full links.** It stayed below 50 while they carried over 100 MB/s, because the median link's queue was often empty. The pacer's wait would be a better signal.
 - **A verdict waits for the slowest of 17 relays.** One that trails without slack sheds subscribers over a minute, and circuits over 32 blocks.
 - **A middle cannot refuse replies.** If its own link is slower than the others', its queue grows until frames are dropped. Not reading instead could deadlock, because both hops share a link.

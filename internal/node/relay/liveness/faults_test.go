@@ -228,3 +228,15 @@ func TestIdleTimeBetweenBlocksIsNoSlackForAnExclusion(t *testing.T) {
 		t.Errorf("a lag of 1s is stretched to %v 15s after a load of 80, expected no stretch and a replacement", m.StretchLag(time.Second, time.Minute))
 	}
 }
+
+func TestFailoverLeavesNoSlackForFurtherExclusions(t *testing.T) {
+	for failedCount, expected := range map[int]bool{1: true, 16: false} {
+		m := newTestMonitor(64)
+		for index := range failedCount {
+			m.addFailoverLoad(&m.relays[1+index])
+		}
+		if m.updateLoads(0); (m.StretchLag(time.Second, time.Minute) == time.Second) != expected {
+			t.Errorf("a lag of 1s is stretched to %v after %d failures", m.StretchLag(time.Second, time.Minute), failedCount)
+		}
+	}
+}

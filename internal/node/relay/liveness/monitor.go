@@ -106,7 +106,10 @@ func NewMonitor(links *peers.Links) *Monitor {
 	links.OnLinkStart(links.Rounds.WriteFrames)
 	links.OnLinkEnd(func(relayIndex int) {
 		m.roundTrips[relayIndex].reset()
-		m.update(func() { m.relays[relayIndex] = peerState{faultHistory: m.relays[relayIndex].faultHistory} })
+		m.update(func() {
+			m.addFailoverLoad(&m.relays[relayIndex])
+			m.relays[relayIndex] = peerState{faultHistory: m.relays[relayIndex].faultHistory}
+		})
 	})
 	links.RegisterGauge("dasnet_relay_peers_unhealthy", "Relays that this relay finds down or slow.", func() int { return m.GetTable().DownRelays.Count() })
 	links.RegisterGauge("dasnet_relay_load_percent", "Share of recent time in which this relay had no slack.", m.meter.getLoad)

@@ -124,6 +124,7 @@ func (m *Monitor) expireProbes() (isProbing bool) {
 			}
 		case isProbed && m.now >= max(state.probe.deadline, state.probe.sentAt+minTimeout) || m.isReportedSilent(index, reporters):
 			m.links.Runtime.Logger.Warn("a relay is silent", "relay", index, "is_reported", !isProbed || m.now < state.probe.deadline)
+			m.addFailoverLoad(state)
 			state.recordFault(m.now, 0)
 			state.probe, state.isSilent, state.pushes = probe{}, true, pushTiming{}
 		case isProbed && m.now >= max(state.probe.suspectAt, state.probe.sentAt+minTimeout):
