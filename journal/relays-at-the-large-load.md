@@ -59,7 +59,7 @@ The model disagrees, because its machines keep their speeds, and real ones do no
 | 64 one-core relays | 8.7 | 12 to 15 |
 | 32, the slowest of them saturated | 21 | 45 to 50 |
 
-So a network with permanently slow relays and no slack pays for the simpler rule. Without draining, the 32 relays also collapsed before the burst in four of six runs: the load fell between two blocks,
+So a network with permanently slow relays and no slack pays for the simpler rule. Side by side on a busy host, `scarce-relays-burst` missed blocks with both rules, and only draining recovered before the end. Without draining, the 32 relays also collapsed before the burst in four of six runs: the load fell between two blocks,
 just when the slow relays were furthest behind, and they were excluded. Lags now follow the load's recent peak, and that did not recur in two runs.
 
 ## Light nodes behind a partition
