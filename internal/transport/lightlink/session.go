@@ -44,7 +44,7 @@ type multiplexer struct {
 	nextID               uint8
 	isReading, isWriting bool
 	// servedCount is the number of sessions that a relay serves, or that wait for their turn. They may be closed already.
-	servedCount uint8
+	servedCount uint8 //nolint:unused,nolintlint // The browser build has no relay.
 	// discardAllowance is the number of bytes that may still be in flight to closed sessions.
 	discardAllowance int32
 }
