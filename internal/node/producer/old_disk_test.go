@@ -373,6 +373,7 @@ func TestProducerRefusesADataDirectoryOfAnotherEpoch(t *testing.T) {
 func TestHeightIsNotReusedIfOnlyAStorageQuorumCouldWrite(t *testing.T) {
 	runProducerTest(t, func(t *testing.T, f *fixture) {
 		f.submitData("first", http.StatusOK, 1)
+		synctest.Wait() // Nodes that the receipt did not wait for may still be writing.
 		for _, node := range f.Storage[4:] {
 			for _, name := range []string{storage.SigningRecordFileName, term.FileName} {
 				f.RemovePath(name, node)
