@@ -189,6 +189,21 @@ func TestServersThatLackAHeightDoNotConfirmItsAbsenceToEachOther(t *testing.T) {
 	}
 }
 
+// Operators replace the next disks once the backlog is 0.
+func TestBacklogIsPositiveUntilTheOldBlocksAreRepaired(t *testing.T) {
+	runHistoryTest(t, 6, []uint64{5, historyHead}, func(t *testing.T, cluster *storagetest.Cluster, history *storagetest.History) {
+		node := cluster.Storage[0]
+		cluster.StartHistoryServers(history, listOtherServers(cluster, node)...)
+		startWithoutOldHeights(cluster, history, node)
+		cluster.WaitUntil("the recent block is repaired", func() bool { return cluster.SumMetric(repairedMetric, node) == 1 })
+		history.LowestHeight.Store(0)
+		cluster.WaitUntil("the backlog is 0", func() bool { return cluster.SumMetric(backlogMetric, node) == 0 })
+		if repairedCount := cluster.SumMetric(repairedMetric, node); repairedCount != 2 {
+			t.Errorf("the backlog is 0 with %d repaired blocks, expected 2", repairedCount)
+		}
+	})
+}
+
 func TestCatchUpStoresNoInvalidCertificateOfABatch(t *testing.T) {
 	runHistoryTest(t, 6, storagetest.ListHeights(1, 64), func(t *testing.T, cluster *storagetest.Cluster, history *storagetest.History) {
 		node := cluster.Relays[0]

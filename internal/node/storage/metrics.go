@@ -16,12 +16,14 @@ type metrics struct {
 	decodedRepairs prometheus.Counter
 }
 
-// countRepairBacklog is at least 1 for a closed epoch that is still catching up, because /readyz covers only the active one.
+// countRepairBacklog is at least 1 until the node has scanned its history. That includes the catch-up
+// of a closed epoch, because /readyz covers only the active one.
 func (n *node) countRepairBacklog() int {
-	if n.runtime.Epoch.IsClosed() && !n.replica.IsCaughtUp() {
-		return max(1, n.repairs.countBacklog())
+	isCaughtUp, minCount := n.replica.IsCaughtUp(), 0
+	if isCaughtUp && !n.scanner.hasScannedHistory.Load() || !isCaughtUp && n.runtime.Epoch.IsClosed() {
+		minCount = 1
 	}
-	return n.repairs.countBacklog() + int(n.replica.CountUnsyncedHeights())
+	return max(minCount, n.repairs.countBacklog()+int(n.replica.CountUnsyncedHeights()))
 }
 
 // registerMetrics also serves the progress of repairs to status requests.

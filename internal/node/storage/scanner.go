@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -43,6 +44,8 @@ type scanner struct {
 	sweepHeight   uint64 // the sweep continues below this height
 	isFullScan    bool
 	fullScanLimit rate.Sometimes
+	// hasScannedHistory is set once the first full scan, and every height that the catch-up has fetched, are in the repair queue.
+	hasScannedHistory atomic.Bool
 
 	lock sync.Mutex
 	// marked holds, for each page, the heights that the next interval scans.
@@ -72,7 +75,11 @@ func (s *scanner) takeMarkedHeights() []heightRange {
 func (s *scanner) run(ctx context.Context) error {
 	if timing.WaitForSignal(ctx, s.replica.Ready()) {
 		s.startFullScan()
-		timing.RunPeriodically(ctx, scanInterval, func() { s.scanOnce(ctx) })
+		timing.RunPeriodically(ctx, scanInterval, func() {
+			wasSynced := s.replica.GetUnsyncedHeight() == 0
+			s.scanOnce(ctx)
+			s.hasScannedHistory.Store(wasSynced && (!s.isFullScan || s.hasScannedHistory.Load()))
+		})
 	}
 	return nil
 }
