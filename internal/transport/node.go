@@ -95,7 +95,7 @@ func NewNode(config Config) (*Node, error) {
 	n.endpoint.budget.account = cmp.Or(config.SendQueues, budget.NewAccount(budget.Derive(config.Network, self.Role)[budget.SendQueues]))
 	for _, id := range config.Network.ListNodes(roster.RoleProducer, roster.RoleStorage, roster.RoleRelay) {
 		if id != self {
-			n.peers[id] = &peer{id: id, changeSignal: make(chan struct{}, 1)}
+			n.peers[id] = &peer{id: id, changeSignal: make(chan struct{}, 1), installToken: make(chan struct{}, 1)}
 		}
 	}
 	return n, nil

@@ -61,7 +61,8 @@ type peer struct {
 	// changeSignal interrupts the backoff of maintainLink.
 	changeSignal chan struct{}
 
-	installMutex sync.Mutex
+	// installToken guards the fields below. It is held across I/O, and a goroutine that waited for a mutex would stop simulated time.
+	installToken chan struct{}
 	// finished closes after the disconnect event of link.
 	finished chan struct{}
 	// replacedIncarnation identifies the last process whose link another process replaced.
@@ -181,8 +182,8 @@ func (n *Node) installLink(p *peer, s *session) error {
 			return err
 		}
 	}
-	p.installMutex.Lock()
-	defer p.installMutex.Unlock()
+	p.installToken <- struct{}{}
+	defer func() { <-p.installToken }()
 	if previous := p.link.Load(); previous != nil {
 		isSameProcess := previous.peerIncarnation == s.peerIncarnation
 		if !isSameProcess && p.id.Role == roster.RoleProducer && previous.probePeer() {
@@ -228,7 +229,7 @@ func (n *Node) installLink(p *peer, s *session) error {
 	return nil
 }
 
-// reportDuplicateProcess requires p.installMutex.
+// reportDuplicateProcess requires p.installToken.
 func (n *Node) reportDuplicateProcess(p *peer) {
 	if time.Since(p.duplicateLoggedAt) >= duplicateLogInterval {
 		p.duplicateLoggedAt = time.Now()
