@@ -122,3 +122,101 @@ The third adds the order by height on relays' links. Each column is one run on o
 
 The readers' run at half size says nothing about its target. The producer's host began it 38 s late, because it was still waiting for a profile of the paused producer of the previous run.
 That run also failed `fairness`: the late start submitted a backlog for tenants that the scenario declares to have none.
+
+A further run at a quarter of the size (b04dfc8a) had bounded send queues and a pacer that keeps a proven rate. The outage took 11.6 s and closed no link. Relays received 105 to 130 MB/s for the ten seconds after the detection.
+
+## Full size
+
+One run of each scenario at 42415f6f, on 414 machines: storage nodes with 2 cores, relays with 4, the wallets on 60 machines with 8, and 24 gateways. [The performance page](../docs/performance.md#the-large-load) has the table.
+The limit of 1.7 s adds a forwarder's 82 MiB, the three hops on a relay's link, and the one-way delays.
+
+### Blocks 1 to 10: honest, 27 MiB
+
+| Milliseconds from submission, median block | Nodes | Half | 90% | Last | Most often last |
+| --- | --- | --- | --- | --- | --- |
+| producer: dispersed | 1 | 75 | 75 | 75 | producer-0 |
+| relay: first row | 128 | 167 | 207 | 227 | relay-86, relay-97, relay-104 |
+| storage: first row | 200 | 173 | 209 | 244 | storage-191, storage-134, storage-147 |
+| relay: decodable | 128 | 696 | 721 | 763 | relay-94, relay-116, relay-47 |
+| relay: verified | 128 | 743 | 776 | 905 | relay-116, relay-94, relay-70 |
+| relay: exit | 128 | 763 | 800 | 1,008 | relay-116, relay-94, relay-17 |
+| storage: decodable | 200 | 851 | 884 | 956 | storage-188, storage-178, storage-112 |
+| producer: receipt | 1 | 1,134 | 1,134 | 1,134 |  |
+| relay: certified | 128 | 1,165 | 1,204 | 1,254 | relay-116, relay-94, relay-86 |
+| relay: middle | 128 | 1,241 | 1,393 | 1,435 | relay-87, relay-94, relay-14 |
+| relay: entry | 128 | 1,392 | 1,424 | 1,455 | relay-17, relay-110, relay-49 |
+| light: verdict | 90,000 | 1,743 | 1,930 | 2,584 |  |
+
+| Until 90% of the verdicts | Cores used per host | Busy | Sending | Disk | Hypervisor | Waiting | Least waiting | Interface per block: MiB in, out | Packets |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| producer machines (1) | 0.77 | 4% | 6% | 0% | 3% | 88% |  | 0.1, 34.4 | 2,542 |
+| storage machines (200) | 0.56 | 8% | 20% | 0% | 6% | 66% | 37% on node190 | 33.9, 55.5 | 4,339 |
+| relay machines (128) | 1.21 | 9% | 22% | 0% | 9% | 61% | 21% on node318 | 71.8, 58.3 | 8,835 |
+| light machines (60) | 2.18 | 21% | 6% | 0% | 4% | 69% | 29% on node354 | 40.8, 0.3 | 5,349 |
+
+### Blocks 17 to 32: peak, 32 MiB
+
+| Milliseconds from submission, median block | Nodes | Half | 90% | Last | Most often last |
+| --- | --- | --- | --- | --- | --- |
+| producer: dispersed | 1 | 46 | 46 | 46 | producer-0 |
+| relay: first row | 128 | 137 | 186 | 361 | relay-59, relay-87, relay-97 |
+| storage: first row | 200 | 138 | 181 | 230 | storage-112, storage-174, storage-180 |
+| relay: decodable | 128 | 728 | 772 | 1,695 | relay-59, relay-110, relay-94 |
+| relay: verified | 128 | 768 | 841 | 2,050 | relay-59, relay-110, relay-116 |
+| relay: exit | 128 | 792 | 876 | 2,903 | relay-59, relay-110, relay-116 |
+| storage: decodable | 200 | 867 | 899 | 1,026 | storage-112, storage-9, storage-41 |
+| producer: receipt | 1 | 1,254 | 1,254 | 1,254 |  |
+| relay: certified | 128 | 1,284 | 1,316 | 1,694 | relay-59, relay-116, relay-94 |
+| relay: middle | 128 | 1,444 | 1,523 | 2,861 | relay-59, relay-110, relay-116 |
+| relay: entry | 127 | 1,653 | 1,701 | 1,819 | relay-59, relay-110, relay-116 |
+| light: verdict | 100,000 | 2,157 | 2,406 | 6,227 |  |
+
+| Until 90% of the verdicts | Cores used per host | Busy | Sending | Disk | Hypervisor | Waiting | Least waiting | Interface per block: MiB in, out | Packets |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| producer machines (1) | 1.08 | 6% | 7% | 0% | 3% | 84% |  | 0.1, 40.8 | 2,750 |
+| storage machines (200) | 1.03 | 14% | 38% | 0% | 7% | 41% | 13% on node52 | 40.1, 66.0 | 4,929 |
+| relay machines (128) | 1.91 | 15% | 32% | 0% | 10% | 43% | 11% on node261 | 86.9, 72.5 | 9,129 |
+| light machines (60) | 4.05 | 41% | 9% | 0% | 5% | 45% | 11% on node354 | 52.2, 0.3 | 5,261 |
+
+### Blocks 37 to 53: peak-with-outage, 31 MiB
+
+| Milliseconds from submission, median block | Nodes | Half | 90% | Last | Most often last |
+| --- | --- | --- | --- | --- | --- |
+| producer: dispersed | 1 | 48 | 48 | 48 | producer-0 |
+| storage: first row | 150 | 141 | 179 | 219 | storage-112, storage-134, storage-143 |
+| relay: first row | 96 | 147 | 186 | 297 | relay-116, relay-86, relay-84 |
+| relay: decodable | 96 | 797 | 830 | 1,178 | relay-116, relay-86, relay-9 |
+| relay: verified | 96 | 837 | 913 | 1,248 | relay-116, relay-9, relay-47 |
+| relay: exit | 96 | 870 | 1,166 | 1,862 | relay-116, relay-34, relay-29 |
+| storage: decodable | 150 | 873 | 899 | 955 | storage-50, storage-112, storage-158 |
+| producer: receipt | 1 | 1,222 | 1,222 | 1,222 |  |
+| relay: certified | 96 | 1,270 | 1,346 | 1,463 | relay-116, relay-9, relay-86 |
+| relay: middle | 96 | 1,923 | 2,165 | 2,930 | relay-116, relay-84, relay-2 |
+| relay: entry | 95 | 2,548 | 2,784 | 3,433 | relay-116, relay-84, relay-86 |
+| light: verdict | 100,000 | 5,647 | 7,345 | 11,787 |  |
+
+| Until 90% of the verdicts | Cores used per host | Busy | Sending | Disk | Hypervisor | Waiting | Least waiting | Interface per block: MiB in, out | Packets |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| producer machines (1) | 1.08 | 6% | 7% | 0% | 2% | 85% |  | 0.1, 37.5 | 2,547 |
+| storage machines (200) | 0.72 | 10% | 26% | 0% | 6% | 58% | 23% on node160 | 30.6, 50.7 | 3,767 |
+| relay machines (128) | 1.72 | 16% | 27% | 0% | 8% | 49% | 12% on node318 | 75.3, 65.7 | 8,331 |
+| light machines (60) | 3.83 | 37% | 11% | 0% | 4% | 48% | 11% on node354 | 41.0, 0.4 | 5,764 |
+
+Without a fault the typical verdict is at the limit, and the median block's p99 at 1.3 times it. Machines mostly wait for links. The hops of a block take 0.7, 0.4, 0.3 and 0.35 s, and none of them is far from its bytes over 1 Gbit/s plus its delay.
+
+## What stands in the way
+
+- **The first large block after a start** took 2.6 to 3.8 s in five runs, and the one miss was the first run on new machines. In the recovery's run, which starts at 1 block per second, the first blocks took 6.4 s. Its rows are 0.3 to 0.5 s slower than later ones. I did not separate cold memory from cold TCP windows.
+- **At twice the rate, one slow machine sets the p99.** One relay of 128 was 11% idle. It verified the second block of the peak 0.3 s after the median, and the sixth 2.7 s after it. Its peers excluded it over 4 s, one by one, and 24,000 circuits were rebuilt.
+  The p99 rose to 6.9 s while the median stayed at 2.3 s, and was 2.5 s again for the last blocks of the peak, once that relay had lost its load. A run of 25 s at 32 MiB/s had the same shape, with 5.3 s.
+  Weights need a minute, and an exclusion by single peers needs several blocks. The next thing to try is that a relay which falls behind says so itself, at once and to all.
+- **In the outage, the links are the limit,** at about 7 s by count. The typical verdict took 4.6 to 6.9 s. The p99 of the first two lost blocks is 3 to 4.5 s above that, and I have not traced which wallets those are.
+  The 558 exclusions for overdue replies are the first suspect.
+- **40 MiB/s held for 12 s, and at 48 the typical verdict fell behind** by 0.3 s per block, so the overload lowers the throughput to about 33 MiB/s. Relays' links bound it, not forwarders': a relay receives 85 MiB per block, which allows 44 MiB/s. Nothing was missed, and memory stayed below 2 GiB. More wallets were not tried.
+- **P3.** With colluding storage nodes, the producer gives the block to one honest relay, over one connection. Two of the three blocks reached it only 5.3 and 7.1 s after their submission, from which the check counts.
+  From there half of the wallets had rejected after 2.0 and 3.3 s, and the last after 11.3 and 9.1 s. So the tail misses 10 s even from the moment at which a proof existed. The proof has 206 KB, which is 1.4 s of an entry's link.
+  The third block arrived after 1.5 s, and its last rejection took 9.5 s. During it a relay sent 98,000 fraud notices on average, ten per connection, which I cannot explain yet.
+- **P1 after a total loss.** The first of 15 blocks was rebuilt after 18 s and the last after 31.9 s, through 1.6 million dials. About 15 s pass whatever the number of blocks, and [the recovery's entry](recovery-at-the-large-load.md) divides them.
+  The fourth new block, whose rows left while the rebuilt ones were dispersed, reached only 86 storage nodes before the run ended 12 s later. Buffering rows had cured that in simulation, so there is a second cause, perhaps the forwarders' order by height.
+
+`large-promises-honest-storage` has not run on separate machines. Nor has the reference load since these changes, so deleting the draining of circuits is unmeasured there.
