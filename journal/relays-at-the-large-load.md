@@ -81,3 +81,8 @@ The next keepalive now leaves after 1 s in which no relay is heard, and the late
 - **The load misses full links.** It stayed below 50 while they carried over 100 MB/s, because the median link's queue was often empty. The pacer's wait would be a better signal.
 - **A verdict waits for the slowest of 17 relays.** One that trails without slack sheds subscribers over a minute, and circuits over 32 blocks.
 - **A middle cannot refuse replies.** If its own link is slower than the others', its queue grows until frames are dropped. Not reading instead could deadlock, because both hops share a link.
+
+## The cost without draining, on a quieter machine
+
+Side by side on a machine that was 75% idle, `scarce-relays-burst` took 13.0 s at 52ce7159 and 17.8 s at c86809ba, and neither missed a block. `scarce-relays` took 14.1 and 20.3 s, in consecutive runs.
+One more run of the burst at c86809ba, beside two other benchmarks, collapsed from the block before the burst and missed blocks. So the simpler rule is a regression for relays that stay slow.
