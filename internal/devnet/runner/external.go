@@ -18,21 +18,28 @@ type externalState struct {
 	isAvailable bool
 }
 
-// describeExternalBlocks records the sizes and submission times of users' blocks
-// that isDescribed lacks, and reports whether it found any.
-func (r *runner) describeExternalBlocks(ctx context.Context, isDescribed map[externalState]bool) (found bool) {
+// maxDescriptionAttemptCount bounds the requests for an available block whose submission time no producer reports.
+const maxDescriptionAttemptCount = 40
+
+// describeExternalBlocks records the sizes and submission times of users' blocks, and reports whether it found a new state.
+// A verdict can precede the producer's reply, so it asks again for an available block until that has a submission time.
+func (r *runner) describeExternalBlocks(ctx context.Context, attemptCounts map[externalState]int) (found bool) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	for _, block := range r.listBlocks() {
 		state := externalState{block.HeaderHash, block.EverAvailable > 0}
-		if block.Sequence >= 0 || isDescribed[state] {
+		if block.Sequence >= 0 || attemptCounts[state] >= maxDescriptionAttemptCount {
 			continue
 		}
-		isDescribed[state], found = true, true
+		attemptCounts[state]++
+		isFirstAttempt, submittedAt := attemptCounts[state] == 1, history.Time(0)
 		if signed, err := r.reader.FindSignedHeader(ctx, client.Hash(block.HeaderHash)); err == nil {
-			r.recorder.Record(history.ExternalHeader{
-				Header: block.HeaderHash, Size: signed.Commitment.BlockLength, Submitted: r.fetchSubmissionTime(ctx, block),
-			})
+			if submittedAt = r.fetchSubmissionTime(ctx, block); isFirstAttempt || submittedAt != 0 {
+				r.recorder.Record(history.ExternalHeader{Header: block.HeaderHash, Size: signed.Commitment.BlockLength, Submitted: submittedAt})
+			}
+		}
+		if found = found || isFirstAttempt || submittedAt != 0; submittedAt != 0 || !state.isAvailable {
+			attemptCounts[state] = maxDescriptionAttemptCount
 		}
 	}
 	return found

@@ -18,10 +18,10 @@ const (
 
 // monitorHistory follows this host's history and reacts to it until ctx ends.
 func (r *runner) monitorHistory(ctx context.Context, printer *blockPrinter, rebuilds *rebuilder) {
-	isDescribed := map[externalState]bool{}
+	attemptCounts := map[externalState]int{}
 	for timing.Sleep(ctx, monitorInterval) {
 		r.updateBlocks(ctx)
-		for r.isProducerHost() && r.describeExternalBlocks(ctx, isDescribed) {
+		for r.isProducerHost() && r.describeExternalBlocks(ctx, attemptCounts) {
 			r.updateBlocks(ctx)
 		}
 		printer.printBlocks(false)
