@@ -43,21 +43,19 @@ func TestKnownIssuesNameExactlyTheTestsThatAreExpectedToFail(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	readme, err := os.ReadFile("../../README.md")
+	page, err := os.ReadFile("../../docs/known-issues.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	listed := regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(section, -1)
+	listed := regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(string(page), -1)
 	for _, name := range expected {
 		if !slices.Contains(listed, name) {
-			t.Errorf("%s is expected to fail, but the README's known issues omit it", name)
+			t.Errorf("%s is expected to fail, but docs/known-issues.md omits it", name)
 		}
 	}
 	for _, name := range listed {
 		if !slices.Contains(expected, name) {
-			t.Errorf("the README's known issues name %s, which does not call ExpectFailure", name)
+			t.Errorf("docs/known-issues.md names %s, which does not call ExpectFailure", name)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-// Package knownissuetest marks tests of open bugs as expected to fail. The README's "Known issues" lists each such test.
+// Package knownissuetest marks tests of open bugs as expected to fail. docs/known-issues.md lists each such test.
 package knownissuetest
 
 import "testing"
@@ -9,7 +9,7 @@ import "testing"
 func ExpectFailure(t testing.TB, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Errorf("%s is expected to fail but passed: assert the promise directly and remove the README's known issue", t.Name())
+		t.Errorf("%s is expected to fail but passed: assert the promise directly and remove it from docs/known-issues.md", t.Name())
 		return
 	}
 	t.Logf("expected failure: %v", violation)
