@@ -49,7 +49,41 @@ subgroup checks, by itself, at 2 KiB:
 | All 16,384 proofs | 1,862 ms | 1,024 ms |
 | Rebuild from 47% of the cells | 1,272 ms | 889 ms |
 
-These used 4 threads. The run in docs/commitments.md used 8 on a busier machine, and is 15% to 42% slower on the same rows.
+These used 4 threads. The run below used 8 on a busier machine, and is 15% to 42% slower on the same rows.
+
+## CPU time per block
+
+```sh
+cd experiments && go test ./kzg -run '^$' -bench 'KZG|Merkle' -timeout 30m
+```
+
+The table gives `cpu-ms/op`, summed over cores, from one run on a shared 8-core AMD EPYC with AVX-512 (`-cpu 1` for Merkle).
+
+| Step | Merkle, 128 B cells | KZG, 128 B cells | KZG, 512 B cells | KZG, 2 KiB cells |
+|---|---|---|---|---|
+| Extended square | 512 x 512 | 512 x 512 | 256 x 256 | 128 x 128 |
+| Producer: extend, commit, prove every cell | 21 ms | 185 s | 73 s | 26 s |
+| Light node: check the shard roots, or the commitments' consistency | 0.001 ms | 33 ms | 30 ms | 17 ms |
+| Light node: verify 32 samples | 0.006 ms | 8 ms | 11 ms | 12 ms |
+| Storage node: verify the whole block | 21 ms | 41 ms | 73 ms | 120 ms |
+| Exit: verify every proof that it serves | included above | 12.6 s | 4.4 s | 1.2 s |
+| Recovery: verify 47% of the cells, scattered, and decode | 0.9 to 1.3 s in three runs | 6.7 s | 2.8 s | 1.0 s |
+| Prove every cell again after recovery | at most 21 ms | as the producer | as the producer | as the producer |
+
+The column for KZG with 128 B cells is from a separate run on 4 cores.
+
+The KZG square uses FK20, fixed-base tables, homomorphic extension of commitments and proofs, and batched pairing and subgroup checks
+on gnark-crypto. It holds 7.75 MiB, since a field element carries 31 bytes. Its curve arithmetic is scalar assembly while the Merkle
+square's hashing is vectorized; GPU provers were not measured.
+
+## Bytes per block
+
+| | Merkle, 128 B | KZG, 128 B | KZG, 512 B | KZG, 2 KiB |
+|---|---|---|---|---|
+| Roots or row commitments with the header | 1,088 | 24,576 | 12,288 | 6,144 |
+| One sample with its proof | 544 | 176 | 560 | 2,096 |
+| Light node's download, with 32 samples | 18,496 | 30,208 | 30,208 | 73,216 |
+| Proofs sent to each exit | 0, recomputed | 12 MiB | 3 MiB | 0.75 MiB |
 
 ## Not built
 

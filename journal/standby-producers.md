@@ -83,3 +83,35 @@ The standby accepted blocks after 6.3 s, but dispersed the retry of that block 2
 | An election does not try to read a block of blobs that provably has no certificate | Two lookups and two failed reads |
 
 The 3 s of silence before a vacancy stay, because a shorter time turns pauses into failovers.
+
+## The rules in full
+
+[Durability](../docs/durability.md) has the argument. These are the rules as they were built, at 4dfd9f83.
+
+### Standby producers
+
+The argument holds whenever a producer claims a term. A standby claims one only when that deposes no producer that can work.
+
+A producer is *active* during its election, and while it holds a term, a witness quorum answers it within 2 s, and its disk has accepted a write within 5 s.
+A standby asks three storage nodes twice a second whether they reach another active producer, which they test with a request of 2 s. Unless two do, it asks all of them 1 s later, plus 0.4 s for each other standby with a lower index.
+It claims a term only if n - f reach none. An active producer reaches n - f storage nodes too, so one of those contradicts the vacancy, and no server promises anything meanwhile.
+
+Two standbys do not depose each other. Each storage node reads its promised term before its test, and the standby claims exactly the term after those. A standby is active from its claim on,
+so a competitor either finds it active or claims the same term, which only one of them wins. A second model checks this in all 13,940 states of two standbys and every partition of the incumbent.
+
+The new producer keeps the headers and keys of its predecessor, like any later term, and a retry supplies the bytes of an uncertified one. A deposed producer becomes a standby.
+It completes the blocks that the new allocation admits, and refuses the waiting submissions of the others. A standby records the certified height, so its disk counts as old but not as empty.
+
+### A change of epoch
+
+Each epoch has terms of its own. A producer of the next epoch first wins a term there, and the others give the active one 4 s to do so. When the previous epoch has certified its last height, or nothing for 10 s, that producer *seals* it:
+a witness quorum of the previous epoch promises a final term, which gets no allocation, and a start quorum reports its headers. These are the first two steps of an election, and the model checks them in all 1.2 million states.
+
+A sealed server votes for and witnesses only certified headers. So the new producer keeps the keys of the reported headers that have a certificate, after 2 s for the votes in flight, and only then assigns a height.
+A producer that stays does not wait for the seal once its own block at the last height has a witness quorum and none is pending: every later allocation admits that block, so no other key can get a height.
+
+### Two processes with one key
+
+A server links to one process with a producer's key at a time, and keeps the first while that answers within 2 s and holds a term with links to a witness quorum. A second process therefore gets no start quorum
+and is not ready. It takes over within 16 s after the first one has stopped or stalled. Processes without a term take turns of 4 s at random, so one that cannot start does not lock out another.
+A stalled process that resumes gets no certificate or receipt at a used height, because a witness quorum refuses its term. Its header may still spread through the other servers. It then competes for a new one, and its waiting submissions continue there.

@@ -102,3 +102,20 @@ A start after 5,400 blocks with keys takes 0.7 to 1.0 s, on the producer's own d
 
 An idle producer sends about 54 packets per second and receives as many, nearly all of them keepalives, and an idle relay 48 to other servers. At 0.06 ms per packet that is under 1% of a core,
 so keepalives and redials were left as they are.
+
+## The rules in full
+
+[Durability](../docs/durability.md) has the argument. These are the rules as they were built, at 4dfd9f83.
+
+- A server that has promised a term casts a first vote for a header of an earlier term, witnesses it, or takes it from the producer, only if the allocation admits it.
+  It still verifies, rejects, serves and recovers any header.
+- A storage node promises, votes and witnesses only while it is current. Until then it reports no header as absent. It signs no second header at the heights that it fetched.
+- A certificate is published, and a receipt is sent, only when a witness quorum has the header. Storage nodes store a block before they vote, so a certificate with 2f + 1 signers
+  needs no further request. With fewer, the producer asks every server during the dispersal, and announces the result to the aggregators, which otherwise ask themselves.
+  A server has one such request in flight, and the next one carries every header that waits. For a receipt the header must be on their disks.
+- A relay does not rely on the aggregator, which may be malicious. It joins its votes to a certificate with fewer signers only once the producer has announced the witness quorum,
+  or, after 1 to 2 s, it has asked the witnesses itself. The producer disperses no block while it has no links to a witness quorum.
+- A receipt for a retry, or more than 10 s after the block was signed, also waits until two thirds of the storage nodes have its shards and have restarted its retention.
+  It is not sent if another header is certified at its height. Each blob counts as a receipt of its own, and those that wait together share one check.
+
+A quorum in one round has 32 million states in the model, which `-full-model` visits.
