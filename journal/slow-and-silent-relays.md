@@ -42,7 +42,7 @@ The limit of a failover is the work of a median relay: about 1 s with 192 relays
 
 ## Design
 
-[Weights](../docs/formats/circuits.md#weights) and [failure detection](../docs/formats/circuits.md#failure-detection) have the rules. The reasons:
+[Weights](../docs/tuning.md#overload) and [failure detection](../docs/tuning.md#failure-detection) have the rules. The reasons:
 
 - **The signal is a push's lag.** The load meter reads 100% for every relay under a CPU quota, and may miss a tunnel on the same core. Lag is what delays verdicts, whatever its cause.
 - **The weight falls at once and rises by 1/8 per block.** With a fast rise, a producer that starves one set after another would collect circuits at a colluder. With the slow one, old paths keep the distribution of new ones.
