@@ -63,6 +63,7 @@ func (b *Broadcaster) Run(ctx context.Context) error {
 // HandleFraudProof broadcasts the notice of a proof of proofSize bytes, unless a rejection certificate replaces it in time.
 func (b *Broadcaster) HandleFraudProof(rejected header.Header, proofSize int) {
 	notice := &lightproto.FraudNotice{Height: rejected.Height, HeaderHash: rejected.Hash(), ProofSize: proofSize}
+	b.runtime.RecordStage("fraud proof", rejected.Height)
 	deadline := time.Now().Add(largeProofDelay)
 	if square.IsCompactProofSize(proofSize) {
 		deadline = time.Now().Add(compactProofDelay)
@@ -97,6 +98,7 @@ func (b *Broadcaster) waitForCertificate(hash header.Hash, deadline time.Time) (
 // HandleRejectionCertificate broadcasts the certificate of record, unless the relay knows the block to be valid.
 func (b *Broadcaster) HandleRejectionCertificate(record ledger.Record) {
 	if hash := record.Header.Hash(); catalog.HasCredibleRejection(record.Flags()) {
+		b.runtime.RecordStage("rejection certificate", record.Header.Height)
 		b.broadcast(hash, &lightproto.Rejection{
 			Header: record.Header, Certificate: record.RejectionCertificate, ProofSize: b.replica.Ledger().GetFraudProofSize(hash),
 		})
