@@ -31,7 +31,7 @@ The commits alternate, three times each. "Now" is d924688 for `crashes`, and d21
 | | Then a block every 2 s | 2 s | 7.3, 7.7, 7.8 s | 5.0, 7.8 s; not drained\* |
 | | The fifteenth of those blocks | 2 s | 1.8, 1.9, 4.2 s | 2.0, 2.9 s; not drained\* |
 
-No block was missed in the runs of "Now". Series of malicious blocks [overload this machine](../docs/security.md).
+No block was missed in the runs of "Now". Series of malicious blocks [overload this machine](../docs/fault-model.md).
 
 ## Small networks
 
@@ -64,7 +64,7 @@ The first rows are consecutive phases of `scenarios/multi-machine/overload.toml`
 | A third of all servers partitioned, 8 s later | 5 s | 18.6, 16.2 s | 10 s | Still overloaded |
 | A third of the relays killed | 2.5 s | 2.9, 3.1 s; the next block 1.9, 2.1 s | 8 s | Still overloaded |
 | `light-recovery`: rebuild with 30% churn | 10 s | 10.1 s; the next block 2.4 s | | |
-| `bad-encoding`: the honest block in its burst | 4 s | 11.3, 9.9 s ([rejections](../docs/security.md)) | | |
+| `bad-encoding`: the honest block in its burst | 4 s | 11.3, 9.9 s ([rejections](../docs/fault-model.md)) | | |
 
 The partition's figures precede a fix of its cause, which lowered them from 12.6 to 4.3 s with 36 relays, 4,000 light nodes and 1 MiB blocks on one machine.
 Dispersal takes about 1 s of every figure, probably because each of the few storage nodes forwards more rows.

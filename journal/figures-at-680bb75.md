@@ -46,7 +46,7 @@ the servers' 60 s block cache.
 | 10,000 light nodes per relay core | 10,700, from 0.37 ms per further node and block. 7,400 with the 64 relays' fixed cost | [scaling](#scaling) |
 | Light node process: 40 MiB | Peaks of 26 to 28 MiB on 8 cores | `dasnet light` with 6 storage nodes and 6 relays, through faults and catch-up |
 | Rebuild from light nodes with 30% churn: 10 s | **Missed.** 15.5 s; the next block's p99 is 12.9 s | `REF --retention 10m --scenario light-recovery` |
-| Last rejection of a bad encoding: 3 s | 2.5 s with colluding storage nodes and honest entries. **Missed** when 200 honest storage nodes decode it too (3.3 to 4.0 s), and when a third of the entries hide the proof | [security](../docs/security.md#with-50000-light-nodes) |
+| Last rejection of a bad encoding: 3 s | 2.5 s with colluding storage nodes and honest entries. **Missed** when 200 honest storage nodes decode it too (3.3 to 4.0 s), and when a third of the entries hide the proof | [security](../docs/fault-model.md) |
 | Catch-up: newest in 2 s, all in 30 s | 0.08 s and 9.1 s on 4 cores. A node that kept running without a network first waits up to 4.5 s for its next dial | `--scenario light-catch-up` |
 | Extend, commit and prove in half the time of Celestia's construction | 43–46 ms against 169–172 ms on one core; 9.3–9.8 against 24–27 ms on 32, at commit 7199f79 or earlier | `go test -C experiments ./celestia -bench . -cpu 1,32 -count 3` |
 

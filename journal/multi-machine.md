@@ -108,7 +108,7 @@ backoff once a node has tried the whole roster, tested with 64 relays. It has no
 The P3 violation is not due to load, because the next block's p99 was 1.4 s. From reading the code: an audit passes with
 the beacons of 23 relays, and 31 colluders supply those among themselves. Audits protect P3 only against a third of the
 relays. With six relays, "just under half" is a third, so the rehearsal passed.
-[Security](../docs/security.md) already states this limit, so that block of `attacks` exceeds the assumption of P3.
+[Security](../docs/fault-model.md) already states this limit, so that block of `attacks` exceeds the assumption of P3.
 
 ## Scenario changes after the first run
 
