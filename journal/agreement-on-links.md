@@ -21,6 +21,23 @@ proposal and then stops voting at its first height. That is safe, but it can sto
 
 The commitment could have been the link's certificate, but then the link and the contract would have to know rounds.
 
+## The argument
+
+The rules are in [transitions.md](../docs/formats/transitions.md#agreement). The argument needs one honest node among the n - 2f that two quorums share.
+
+*One link.* Suppose a quorum commits a ballot in round r, and take the first certificate of phase 2 in a later round for another proposal or first height. The two quorums share a node.
+That node prepared after it committed, because it commits nothing below a prepared round. So it had a lock of round r or later, and every such lock then had the committed ballot's proposal
+and first height. It would have refused. Within one round each node prepares one ballot.
+
+*No block above it.* The first height was once prepared on the basis of an endorsement. That quorum shares a node with the signers of any block. The node has the header in its ledger before it
+checks its fence, and reads the ledger under the same lock under which it lowers the fence. It therefore refuses either the ballot or the block.
+
+*Old disks.* Every certificate has an honest voter, so a witness quorum has stored each certified preparation and commitment, as it has a block's header. [Every later start quorum knows them](../docs/durability.md#quorums),
+so a node that lost its disk has them again before it answers. A malicious node counts as an old disk.
+
+*Progress.* An endorsement promises nothing, so a proposal that some nodes refuse stops no block. After it, a coordinator that has the reports of a quorum can always finish a higher round:
+a lock needs no second check of heights, because its quorum's fences have not risen. Conflicting proposals only compete for the lock.
+
 ## Details that came from writing the argument
 
 - **The fence never rises before the decision.** With a fence that followed the latest round, blocks could pass a locked first height, and the locked nodes could then prepare nothing else.

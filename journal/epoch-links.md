@@ -88,3 +88,13 @@ Both quorums of an ended epoch can certify a header at one of its heights at any
 
 A later link could commit to the ended epoch's headers, so that a gateway discards all others. That was rejected. A gateway without that link cannot tell its view from an unchanged network, so it
 serves the block if the retired servers supply it, and two gateways would derive two chains. 503 is the only answer that agrees with both, and it halts the rollup.
+
+## Sizes
+
+With 200 storage nodes, 192 relays and addresses of about 12 bytes, from `go test ./internal/protocol/epoch -run - -bench VerifyLink` on an AMD EPYC:
+
+| | Size | Verification |
+|---|---|---|
+| Summary | 395 B | Two pairing checks |
+| Link with one new member | 11 KB | 6 ms |
+| Link that replaces every server | 93 KB | 27 ms |
