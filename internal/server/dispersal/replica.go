@@ -3,7 +3,7 @@
 //
 // A server's Replica connects the packages admission, headersync, download, blockcache
 // and fraud to its ledger, and gossips each new fact. The producer's side is package broadcast.
-// docs/formats/dispersal.md specifies the protocol and its limits.
+// docs/formats/dispersal.md specifies the protocol, and docs/tuning.md lists its limits.
 package dispersal
 
 import (

@@ -1,7 +1,7 @@
 // Package recovery rebuilds a block that no server holds from the cells that
 // light nodes retain. A storage node's Recoverer calls the relays. Each relay's
 // Pool passes the call to light nodes and releases their uploads in sorted
-// batches. docs/formats/storage.md specifies the messages and the timing.
+// batches. docs/formats/storage.md specifies the messages.
 package recovery
 
 import (

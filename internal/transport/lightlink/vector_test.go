@@ -15,7 +15,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
-// vectors are the transcripts in docs/formats/light-link.md.
+// vectors are transcripts of the link in docs/formats/light-link.md: the handshake, "ping" and "pong", in session 0.
 var vectors = []struct {
 	cipherID                        byte
 	cipher                          noise.CipherFunc
