@@ -1,9 +1,3 @@
-// Package light is the dasnet light node, for wallets. It checks that each
-// block is available by sampling 32 random cells through anonymous circuits,
-// without downloading the block.
-//
-// Act only on [StatusAvailable]. [StatusUnknown] is not final: the node keeps
-// trying, and [Verdict].Reason says what is missing.
 package light
 
 import (

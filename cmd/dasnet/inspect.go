@@ -24,8 +24,21 @@ func newAuditCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "audit --network FILE",
 		Short: "Check that every storage node has its shards on disk",
-		Long: "Read a random cell, with its proof, from each custody shard that every storage node has of the newest\n" +
-			"block and of random others. Names each node that fails or is unreachable, and then exits with status 1.",
+		Long: `Read a random cell, with its proof, from each custody shard that every storage node has of the newest
+block and of random others. Names each node that fails or is unreachable, and then exits with status 1.
+
+A node answers from its shard files, never from its cache or a peer, and checks the whole shard's checksum.
+Challenges are repeated for 1.5 s, which finds a node that keeps losing and repairing its files.
+The heights lie between the medians of what the servers report as pruned and as their head.
+
+An audit cannot prove:
+  - that a node has its own copy. Modified software can fetch cells from others, and nodes can share a disk.
+  - that the other blocks are there. A node without a tenth of its blocks passes one default audit in five,
+    and the oldest tenth of the heights is never selected, because nodes prune at different times.
+  - that the data is durable or will be served later. The page cache may answer.
+  - anything to a third party. Replies are not signed, and a timeout may be the auditor's fault.
+
+The JSON has heights and nodes, each with name, epoch, address, passed, proven_shards, failed_shards and error.`,
 	}
 	blockCount := command.Flags().Int("blocks", 16, fmt.Sprintf("`COUNT` of heights to audit in each retained epoch, at most %d", maxAuditBlockCount))
 	command.PreRunE = func(*cobra.Command, []string) error {
@@ -44,6 +57,14 @@ func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status --network FILE",
 		Short: "List every member's state, version, epoch, parameters, head and recent votes",
+		Long: `List every member's state, version, epoch, parameters, head and recent votes. The votes come from the verified
+certificates of the newest 16 heights, and the rest is the member's own report. The command also connects to
+each relay's light URL, as a wallet would. It exits with status 1 only if no member is reachable.
+
+The JSON has head, recent_blocks, parameters and members, each with name, epoch, address, reachable, ready,
+version, head, pruned_height, recent_votes, latest_epoch and parameters, and where they apply producer_state,
+repair_backlog, repaired_blocks, light_error and error. It has omits_relay_votes if the network file is of
+version 3, which cannot verify those votes.`,
 	}
 	epochNumber := command.Flags().Uint32("epoch", 0, "`NUMBER` of the epoch whose members are listed (default: the latest)")
 	configureInspection(command, printStatus, func(ctx context.Context, fetcher *retrieval.ChainFetcher) (inspection.StatusReport, error) {

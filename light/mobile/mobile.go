@@ -1,5 +1,13 @@
 // Package mobile wraps package light in the types that gomobile can bind to
 // Java and Objective-C. docs/wallets.md describes how to build and use it.
+//
+// An app has these duties:
+//
+//   - Call [Node.Pause] when it enters the background, because iOS terminates a suspended app that holds a file lock.
+//     Call [Node.Resume] when it returns, after [Node.SkipBacklog] if the missed blocks do not matter.
+//   - Call [Node.NotifyNetworkChange] from NetworkCallback.onAvailable on Android, and from NWPathMonitor on iOS.
+//   - Exclude Config.DataDirectory from backups, with getNoBackupFilesDir on Android and isExcludedFromBackup on iOS.
+//     A backup exposes the node's secret, and a restored copy makes two devices sample the same cells.
 package mobile
 
 import (
