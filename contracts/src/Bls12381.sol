@@ -24,6 +24,9 @@ library Bls12381 {
     uint256 private constant GROUP_ORDER = 0x73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001;
     bytes private constant FIELD_MODULUS =
         hex"1a0111ea397fe69a4b1ba7b6434bacd764774b84f38512bf6730d2a0f6b0f6241eabfffeb153ffffb9feffffffffaaab";
+    /// (FIELD_MODULUS - 1) / 2, split after 16 bytes.
+    bytes16 private constant HALF_MODULUS_HIGH = 0x0d0088f51cbff34d258dd3db21a5d66b;
+    bytes32 private constant HALF_MODULUS_LOW = 0xb23ba5c279c2895fb39869507b587b120f55ffff58a9ffffdcff7fffffffd555;
     bytes private constant G2_GENERATOR = hex"00000000000000000000000000000000"
         hex"024aa2b2f08f0a91260805272dc51051c6e47ad4fa403b02b4510b647ae3d1770bac0326a805bbefd48056c8c121bdb8"
         hex"00000000000000000000000000000000"
@@ -48,6 +51,14 @@ library Bls12381 {
         uint256 gasLimit = gasleft() / PAIRING_GAS_DIVISOR;
         if (gasLimit < MIN_PAIRING_GAS) gasLimit = MIN_PAIRING_GAS;
         return abi.decode(callPrecompile(PAIRING_CHECK, pairs, 32, gasLimit), (bool));
+    }
+
+    /// Returns the coordinate x of a verified signature, with the bit 0x80 of its first byte set, and the bit 0x20 if y exceeds -y.
+    function compressG1(bytes calldata signature) internal pure returns (bytes memory compressed) {
+        (bytes16 high, bytes32 low) = (bytes16(signature[48:]), bytes32(signature[64:]));
+        bool isLarger = high > HALF_MODULUS_HIGH || high == HALF_MODULUS_HIGH && low > HALF_MODULUS_LOW;
+        compressed = signature[:48];
+        compressed[0] |= isLarger ? bytes1(0xa0) : bytes1(0x80);
     }
 
     function negateG2(bytes memory point) internal view returns (bytes memory) {

@@ -29,6 +29,7 @@ contract CommitmentVerifier {
     error WrongEpoch(uint32 epoch);
     error WrongLink(bytes32 linkHash);
     error WrongHeight(uint64 height);
+    error WrongApprovals();
     error AdministratorsMismatch();
 
     event LinkAccepted(uint32 indexed epoch, bytes32 linkHash, uint64 firstHeight);
@@ -54,6 +55,9 @@ contract CommitmentVerifier {
     uint256 private constant PROPOSAL_SIZE = 165;
     uint256 private constant FIRST_HEIGHT_OFFSET = 263;
     uint256 private constant CERTIFICATE_OFFSET = 273;
+    /// A commitment after the root epoch has a count and up to MAX_APPROVAL_COUNT approvals between its header and its certificate.
+    uint256 private constant APPROVAL_SIZE = 86;
+    uint256 private constant MAX_APPROVAL_COUNT = 8;
 
     /// It exceeds the longest notice of a link that has a working successor, 3 hours, plus a batcher's delay of 12 hours.
     uint256 public constant CLOSE_DELAY = 1 days;
@@ -67,6 +71,8 @@ contract CommitmentVerifier {
     uint32 public latestEpoch;
     bytes32 public latestAdministratorsHash;
     mapping(uint32 epoch => Epoch) private epochs;
+    /// The approvals of the links that have changed the administrators.
+    bytes[] private changeApprovals;
 
     /// The keys' proofs of possession are not verified here: `dasnet` does that before it prints a roster hash or certifies a link.
     constructor(
@@ -80,7 +86,7 @@ contract CommitmentVerifier {
     ) {
         (rosterHash, administratorsHash, networkId, epoch) = (rosterHash_, administratorsHash_, networkId_, epoch_);
         (latestEpoch, latestAdministratorsHash) = (epoch_, administratorsHash_);
-        Roster memory root = Roster(0, 0, storageCount, relayCount, keyTables, address(0));
+        Roster memory root = Roster(0, 0, 0, storageCount, relayCount, keyTables, address(0));
         epochs[epoch_].roster = root.deploy(rosterHash_, networkId_, epoch_);
     }
 
@@ -101,7 +107,13 @@ contract CommitmentVerifier {
             require(header.rangeLength > 0 && rangeEnd <= header.blockLength, MalformedCommitment());
         }
         Roster memory roster = findRoster(header, headerSize == HEADER_V2_SIZE ? bytes32(rest[113:]) : bytes32(0));
-        roster.verifyCertificate(rest[headerSize:], abi.encodePacked("dasnet/vote/v1", header.headerHash), true);
+        rest = rest[headerSize:];
+        if (roster.linkHash != 0) {
+            uint256 approvalsSize = 1 + uint8(rest[0]) * APPROVAL_SIZE;
+            require(rest.length > approvalsSize && keccak256(rest[:approvalsSize]) == roster.approvalsHash, WrongApprovals());
+            rest = rest[approvalsSize:];
+        }
+        roster.verifyCertificate(rest, abi.encodePacked("dasnet/vote/v1", header.headerHash), true);
     }
 
     /// Starts the epoch to which the link with `summary` leads, and ends the latest one. That epoch's `threshold` and
@@ -114,8 +126,9 @@ contract CommitmentVerifier {
         uint16 relayCount,
         address[] calldata keyTables
     ) external {
-        Roster memory next = Roster(0, 0, storageCount, relayCount, keyTables, address(0));
-        (next.linkHash, next.firstHeight) = verifyLink(summary, verifyApproval(summary, threshold, administratorKeys));
+        Roster memory next = Roster(0, 0, 0, storageCount, relayCount, keyTables, address(0));
+        next.approvalsHash = recordApproval(summary, verifyApproval(summary, threshold, administratorKeys));
+        (next.linkHash, next.firstHeight) = verifyLink(summary);
         epochs[latestEpoch].endHeight = next.firstHeight;
         epochs[latestEpoch].closeTime = uint32(block.timestamp + CLOSE_DELAY);
         latestEpoch += 1;
@@ -182,23 +195,33 @@ contract CommitmentVerifier {
         }
         require(signerCount >= threshold, Rosters.TooFewSigners(signerCount, threshold));
         proposalHash = sha256(abi.encodePacked("dasnet/proposal/v1", summary[:PROPOSAL_SIZE]));
-        bytes memory message = abi.encodePacked("dasnet/approval/v1", proposalHash);
+        bytes memory message = abi.encodePacked("dasnet/approval/v1", summary[1:37], proposalHash);
         bytes calldata signature = summary[PROPOSAL_SIZE + 2:FIRST_HEIGHT_OFFSET];
         require(Bls12381.verifySignature(message, signature, Bls12381.negateG2(sum)), Rosters.InvalidSignature());
     }
 
+    /// Returns the hash of the approvals that each commitment of the epoch of `summary` carries.
+    function recordApproval(bytes calldata summary, bytes32 proposalHash) private returns (bytes32) {
+        bytes memory signature = Bls12381.compressG1(summary[PROPOSAL_SIZE + 2:FIRST_HEIGHT_OFFSET]);
+        bytes memory own = bytes.concat(summary[33:37], proposalHash, summary[PROPOSAL_SIZE:PROPOSAL_SIZE + 2], signature);
+        bytes memory approvals = own;
+        uint8 count = 1;
+        for (; count < MAX_APPROVAL_COUNT && count <= changeApprovals.length; ++count) {
+            approvals = bytes.concat(changeApprovals[changeApprovals.length - count], approvals);
+        }
+        if (bytes32(summary[101:]) != latestAdministratorsHash) changeApprovals.push(own);
+        return keccak256(abi.encodePacked(count, approvals));
+    }
+
     /// Checks that the latest epoch's storage nodes have certified a first height for the proposal.
-    function verifyLink(bytes calldata summary, bytes32 proposalHash)
-        private
-        view
-        returns (bytes32 linkHash, uint64 firstHeight)
-    {
+    function verifyLink(bytes calldata summary) private view returns (bytes32 linkHash, uint64 firstHeight) {
         Roster memory latest = getRoster(latestEpoch);
         require(bytes32(summary[37:]) == latest.linkHash, WrongLink(bytes32(summary[37:])));
         firstHeight = uint64(bytes8(summary[FIRST_HEIGHT_OFFSET:]));
         require(firstHeight > latest.firstHeight && firstHeight <= MAX_HEIGHT, WrongHeight(firstHeight));
         require(uint16(bytes2(summary[CERTIFICATE_OFFSET - 2:])) == summary.length - CERTIFICATE_OFFSET, MalformedLink());
-        linkHash = sha256(abi.encodePacked("dasnet/link/v1", proposalHash, firstHeight));
+        bytes32 approvedHash = sha256(abi.encodePacked("dasnet/approved-proposal/v1", summary[:FIRST_HEIGHT_OFFSET]));
+        linkHash = sha256(abi.encodePacked("dasnet/link/v1", approvedHash, firstHeight));
         latest.verifyCertificate(summary[CERTIFICATE_OFFSET:], abi.encodePacked("dasnet/link-vote/v1", linkHash), false);
     }
 }

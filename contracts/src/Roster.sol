@@ -9,6 +9,8 @@ struct Roster {
     /// Those of the link that leads to the epoch. Both are 0 in the root epoch.
     bytes32 linkHash;
     uint64 firstHeight;
+    /// The Keccak-256 hash of the approvals in each commitment of the epoch, with their count, or 0 in the root epoch.
+    bytes32 approvalsHash;
     uint16 storageCount;
     uint16 relayCount;
     /// The keys of the storage nodes, then those of the relays.

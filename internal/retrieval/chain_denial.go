@@ -3,10 +3,12 @@ package retrieval
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/roster"
@@ -30,8 +32,7 @@ func (c *ChainFetcher) ConfirmLatest(ctx context.Context) (*epoch.Chain, error) 
 		case err != nil:
 			c.fetchLinks(ctx)
 		default:
-			c.fetchLinksFromOthers(ctx, chain, deniers)
-			err = fetcher.checkHasBlock(ctx)
+			err = cmp.Or(c.fetchLinksFromOthers(ctx, chain, deniers), fetcher.checkHasBlock(ctx))
 		}
 		if c.Chain.Get() == chain {
 			return chain, cmp.Or(ctx.Err(), err)
@@ -53,8 +54,8 @@ func (f *Fetcher) collectDenials(ctx context.Context, chain *epoch.Tracker) (ros
 		},
 		isSufficient: func() bool { return checkQuorums() == nil }, gracePeriod: dissentTimeout,
 	})
-	if err := checkQuorums(); err != nil {
-		return nil, fmt.Errorf("%w: too few servers confirm that epoch %d is the latest: %w", ErrUnavailable, f.network.Epoch, cmp.Or(search.unverifiable, err))
+	if err := cmp.Or(search.unverifiable, checkQuorums()); err != nil {
+		return nil, fmt.Errorf("%w: too few servers confirm that epoch %d is the latest: %w", ErrUnavailable, f.network.Epoch, err)
 	}
 	return search.deniers, nil
 }
@@ -69,20 +70,22 @@ func (f *Fetcher) checkHasBlock(ctx context.Context) error {
 }
 
 // fetchLinksFromOthers asks the ports of the servers that are not deniers, because one that has released the epoch answers only there.
-func (c *ChainFetcher) fetchLinksFromOthers(ctx context.Context, chain *epoch.Chain, deniers roster.NodeSet) {
+// It fails if one of them has a certified link that chain cannot verify.
+func (c *ChainFetcher) fetchLinksFromOthers(ctx context.Context, chain *epoch.Chain, deniers roster.NodeSet) error {
 	latest := chain.Latest()
-	if len(latest.Administrators.Keys) == 0 {
-		return
-	}
 	ctx, cancel := context.WithTimeout(ctx, dissentTimeout)
 	defer cancel()
-	var fetches sync.WaitGroup
-	defer fetches.Wait()
+	var fetches errgroup.Group
 	for _, node := range slices.DeleteFunc(latest.ListNodes(roster.RoleStorage, roster.RoleRelay), deniers.Has) {
 		member, _ := latest.GetMember(node)
-		fetches.Go(func() {
-			extended, _ := chainsync.FetchFrom(ctx, c.Dial, chain, member.Address) // A failure is equivalent to an absence of links.
-			_ = c.Chain.Extend(extended.ListLinks(latest.Epoch)...)
+		fetches.Go(func() error {
+			extended, err := chainsync.FetchFrom(ctx, c.Dial, chain, member.Address)
+			if errors.Is(err, epoch.ErrUnapprovedLink) {
+				return fmt.Errorf("%w: %w", ErrUnavailable, err)
+			}
+			_ = c.Chain.Extend(extended.ListLinks(latest.Epoch)...) // Any other failure is equivalent to an absence of links.
+			return nil
 		})
 	}
+	return fetches.Wait()
 }

@@ -66,7 +66,7 @@ type successorSearch struct {
 	lowestRetainedEpochs []uint32
 	// deniers, if not nil, receives the servers of either role that denied a successor.
 	deniers roster.NodeSet
-	// unverifiable is the error of a link that only a network file with administrators could verify.
+	// unverifiable is the error of a certified link that only a network file with other administrators could verify. It refutes a denial.
 	unverifiable error
 }
 
@@ -81,7 +81,7 @@ func (s *successorSearch) addReply(node roster.NodeID, reply []byte) (isDone boo
 		if status.Successor.Epoch() != s.network.Epoch+1 {
 			return false, fmt.Errorf("link to epoch %d was not requested", status.Successor.Epoch())
 		}
-		if err = s.chain.Extend(status.Successor); errors.Is(err, epoch.ErrNoAdministrators) {
+		if err = s.chain.Extend(status.Successor); errors.Is(err, epoch.ErrUnapprovedLink) {
 			s.unverifiable = err
 		}
 		s.isFound = err == nil

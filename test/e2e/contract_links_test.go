@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/baltra/dasnet/internal/protocol/altda"
 	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/epoch/epochtest"
 	"github.com/baltra/dasnet/internal/protocol/header"
@@ -27,7 +28,7 @@ func exportChain(t *testing.T, chain *epoch.Chain) string {
 func (f contractFixture) requireHeight(epochs *epochtest.Fixture, epochNumber uint32, height uint64, isValid bool) []byte {
 	f.t.Helper()
 	f.network, _ = epochs.Chain.GetNetwork(epochNumber)
-	f.keys = epochs.GetKeys(epochNumber)
+	f.keys, f.approvals = epochs.GetKeys(epochNumber), epochs.Chain.ListApprovals(epochNumber)
 	h := header.Header{
 		NetworkID: f.network.ID, Epoch: epochNumber, LinkHash: f.network.LinkHash, Height: height,
 		ProducerIndex: uint16(len(f.network.Producers) - 1), Commitment: square.Commitment{BlockLength: 100},
@@ -76,6 +77,30 @@ func TestContractVerifiesEachCommitmentUnderItsEpoch(t *testing.T) {
 			f.submitCommitment(batcherAddress, f.requireHeight(epochs, 2, 150, true), "EpochClosed(uint32)")
 			f.submitCommitment(batcherAddress, f.requireHeight(epochs, 3, 250, true), "")
 		})
+	}
+}
+
+func TestContractRequiresTheApprovalsOfEachEpoch(t *testing.T) {
+	t.Parallel()
+	epochs := epochtest.New(t, 6, 6)
+	f := newContractFixture(t, epochs.Chain.Root(), nil)
+	for index := range epoch.MaxApprovalCount + 4 {
+		epochs.Advance(t, epochtest.Edit{ReplaceAdministrators: index != 0 && index != 3}, uint64(10*index+10))
+	}
+	_, err := f.deployContracts(exportChain(t, epochs.Chain), "--verifier", f.Verifier)
+	requireNoError(t, err)
+	f.chain = epochs.Chain
+	for _, network := range f.chain.Networks()[1:] {
+		valid := f.requireHeight(epochs, network.Epoch, network.FirstHeight, true)
+		t.Logf("%d bytes used %d gas", len(valid), f.submitCommitment(batcherAddress, valid, ""))
+		decoded, err := altda.Decode(valid)
+		requireNoError(t, err)
+		approvals := decoded.Approvals
+		for _, changed := range [][]epoch.Approval{nil, approvals[1:], slices.Concat(approvals, approvals[:1]), f.chain.ListApprovals(network.Epoch - 1)} {
+			f.requireAgreement(altda.Encode(decoded.Header, decoded.Certificate, changed...), false)
+		}
+		f.requireAgreement(altda.EncodeRange(decoded.Header, decoded.Certificate, 1, 2, approvals...), true)
+		f.requireAgreement(valid[:len(valid)-len(decoded.Certificate)], false)
 	}
 }
 

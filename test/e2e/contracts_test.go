@@ -39,6 +39,8 @@ type contractFixture struct {
 	network *roster.Network
 	keys    map[roster.NodeID]*roster.PrivateKey
 	random  *rand.Rand
+	// approvals are those of each commitment that the fixture signs.
+	approvals []epoch.Approval
 }
 
 func newContractFixture(t *testing.T, network *roster.Network, keys map[roster.NodeID]*roster.PrivateKey) contractFixture {
@@ -46,7 +48,7 @@ func newContractFixture(t *testing.T, network *roster.Network, keys map[roster.N
 	requireNoError(t, err)
 	deployed, err := startAnvil(t).deployContracts(exportRoster(t, writeTestFile(t, "network.toml", string(content))))
 	requireNoError(t, err)
-	return contractFixture{deployed, epoch.NewTracker(network).Get(), network, keys, rand.New(rand.NewPCG(1, 2))}
+	return contractFixture{deployed, epoch.NewTracker(network).Get(), network, keys, rand.New(rand.NewPCG(1, 2)), nil}
 }
 
 // signCommitment returns a commitment to h with the votes of randomly chosen nodes.
@@ -64,7 +66,7 @@ func (f contractFixture) signCommitment(h header.Header, storageSignerCount, rel
 	storageSigners := chooseSigners(roster.RoleStorage, len(f.network.Storage), storageSignerCount)
 	relaySigners := chooseSigners(roster.RoleRelay, len(f.network.Relays), relaySignerCount)
 	signature := bls.AggregateSignatures(votes).Bytes()
-	return altda.Encode(h, slices.Concat([]byte{4}, signature[:], storageSigners, relaySigners))
+	return altda.Encode(h, slices.Concat([]byte{4}, signature[:], storageSigners, relaySigners), f.approvals...)
 }
 
 // requireAgreement requires that both verifiers find the expected validity, and return the same header.

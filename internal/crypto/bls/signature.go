@@ -27,6 +27,21 @@ func DecodeSignature(data [SignatureSize]byte) (Signature, error) {
 // Bytes returns the big-endian coordinates x and y.
 func (s Signature) Bytes() [SignatureSize]byte { return s.point.RawBytes() }
 
+// CompressedSignatureSize is the length in bytes of a result of Signature.Compress.
+const CompressedSignatureSize = curve.SizeOfG1AffineCompressed
+
+// Compress returns the coordinate x, with the bit 0x80 of its first byte set, and the bit 0x20 if y exceeds -y.
+func (s Signature) Compress() [CompressedSignatureSize]byte { return s.point.Bytes() }
+
+// DecompressSignature is the inverse of Signature.Compress. It refuses the identity element.
+func DecompressSignature(data [CompressedSignatureSize]byte) (Signature, error) {
+	var point curve.G1Affine
+	if _, err := point.SetBytes(data[:]); err != nil || point.IsInfinity() {
+		return Signature{}, errors.New("signature is not a compressed element of G1 other than the identity")
+	}
+	return Signature{point}, nil
+}
+
 // ClearCofactor returns the element of G1 to which RFC 9380's clear_cofactor maps s.
 func (s Signature) ClearCofactor() Signature {
 	s.point.ClearCofactor(&s.point)

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -9,7 +8,6 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -21,6 +19,7 @@ import (
 	"github.com/baltra/dasnet/internal/base/knownissuetest"
 	"github.com/baltra/dasnet/internal/protocol/altda"
 	"github.com/baltra/dasnet/internal/protocol/epoch"
+	"github.com/baltra/dasnet/internal/protocol/header/headertest"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
 	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
@@ -52,6 +51,7 @@ func TestEveryGatewayGivesOneAnswerAcrossEpochs(t *testing.T) {
 			formatPath(t, e.Root, e.Root.AddBlock(1, []byte("first"))):   "first",
 			formatPath(t, second, second.AddBlock(10, []byte("second"))): "second",
 			formatPath(t, third, latest):                                 "third",
+			formatPath(t, second, latest):                                "",
 			formatPath(t, e.Root, latest):                                "",
 			formatPath(t, third, otherLink):                              "",
 			formatPath(t, third, laterEpoch):                             "",
@@ -77,7 +77,7 @@ func TestUnknownEpochIsInvalidOnlyAfterFreshDenial(t *testing.T) {
 		e := retrievaltest.NewEpochs(t)
 		get, forged := newClientWithHash(newEpochHandler(t, newEpochConfig(e, e.Root.Network))), e.Root.AddBlock(10, []byte("block"))
 		forged.Epoch, forged.LinkHash[0] = 2, 1
-		path := formatPath(t, e.Root, forged)
+		path := fmt.Sprintf("/get/0x%x", altda.Encode(forged, headertest.CertifyJoint(t, e.Root.Network, e.Root.Keys, forged.Hash()), epoch.Approval{}))
 		get.requireReply(t, path, http.StatusOK, "")
 		for _, fault := range []retrievaltest.Fault{retrievaltest.FaultCrashed, retrievaltest.FaultPaused, retrievaltest.FaultEmptyDisk} {
 			e.Root.SetFault(fault, e.Root.Storage[:3]...)
@@ -97,43 +97,93 @@ func TestUnknownEpochIsInvalidOnlyAfterFreshDenial(t *testing.T) {
 	})
 }
 
-// verifyAtRetiredServers returns the result of a new gateway for a valid commitment, if only deniers and honest of its file's servers run.
-func verifyAtRetiredServers(t *testing.T, selectServers func(*retrievaltest.Cluster) (deniers, honest []roster.NodeID)) (err error) {
+// retiredServers selects the servers of a retired epoch that deny its link, and those that are honest. The others are down.
+type retiredServers func(*retrievaltest.Cluster) (deniers, honest []roster.NodeID)
+
+func selectOnlyDeniers(c *retrievaltest.Cluster) (deniers, honest []roster.NodeID) {
+	return c.Servers, nil
+}
+
+func setRetiredFaults(c *retrievaltest.Cluster, selectServers retiredServers) {
+	c.AddBlock(c.Network.FirstHeight+1, []byte("first"))
+	c.AddBlock(c.Network.FirstHeight+2, []byte("last"))
+	deniers, honest := selectServers(c)
+	c.SetFault(retrievaltest.FaultCrashed, c.Servers...)
+	c.SetFault(retrievaltest.FaultOldDisk, deniers...)
+	c.SetFault(retrievaltest.FaultNone, honest...)
+}
+
+// verifyWithoutAdministrators returns the result for a valid commitment of a new gateway whose file lists no administrators.
+func verifyWithoutAdministrators(t *testing.T, selectServers retiredServers) (err error) {
 	synctest.Test(t, func(t *testing.T) {
 		e := retrievaltest.NewEpochs(t)
-		e.Root.AddBlock(1, []byte("first"))
-		e.Root.AddBlock(2, []byte("last"))
 		second := e.Advance(10)
-		path := formatPath(t, second, second.AddBlock(10, []byte("second")))
-		deniers, honest := selectServers(e.Root)
-		e.Root.SetFault(retrievaltest.FaultCrashed, e.Root.Servers...)
-		e.Root.SetFault(retrievaltest.FaultOldDisk, deniers...)
-		e.Root.SetFault(retrievaltest.FaultNone, honest...)
-		commitment, decodeErr := hex.DecodeString(strings.TrimPrefix(path, "/get/0x"))
-		requireNoError(t, decodeErr)
-		err = newEpochHandler(t, newEpochConfig(e, e.Root.Network)).verifyUnknownEpoch(t.Context(), commitment)
+		commitment := encodeCommitment(t, second, second.AddBlock(10, []byte("second")))
+		setRetiredFaults(e.Root, selectServers)
+		root, rootErr := roster.NewNetwork(e.Root.Network.GetParameters(), e.Root.Network.ListMembers())
+		requireNoError(t, rootErr)
+		err = newEpochHandler(t, newEpochConfig(e, root)).verifyUnknownEpoch(t.Context(), commitment)
 	})
 	return err
 }
 
-func TestRetiredStorageNodesMakeNoGatewayDiscardACommitment(t *testing.T) {
-	err := verifyAtRetiredServers(t, func(c *retrievaltest.Cluster) (_, _ []roster.NodeID) {
-		return c.Servers[:len(c.Storage)+c.Network.RelayQuorum()-1], nil
-	})
+func requireUnavailable(t *testing.T, err error) {
+	t.Helper()
 	if !errors.Is(err, retrieval.ErrUnavailable) || errors.Is(err, altda.ErrInvalid) {
 		t.Errorf("the error is %v, expected one that selects status 503", err)
 	}
 }
 
+func TestRetiredStorageNodesMakeNoGatewayDiscardACommitment(t *testing.T) {
+	requireUnavailable(t, verifyWithoutAdministrators(t, func(c *retrievaltest.Cluster) (_, _ []roster.NodeID) {
+		return c.Servers[:len(c.Storage)+c.Network.RelayQuorum()-1], nil
+	}))
+}
+
 func TestOneHonestServerRefutesEveryOtherRetiredKey(t *testing.T) {
 	for _, index := range []int{0, roster.MinStorageCount} {
-		requireNoError(t, verifyAtRetiredServers(t, func(c *retrievaltest.Cluster) (_, _ []roster.NodeID) { return c.Servers, c.Servers[index : index+1] }))
+		selectServers := func(c *retrievaltest.Cluster) (_, _ []roster.NodeID) { return c.Servers, c.Servers[index : index+1] }
+		synctest.Test(t, func(t *testing.T) {
+			e := retrievaltest.NewEpochs(t)
+			second := e.Advance(10)
+			path := formatPath(t, second, second.AddBlock(10, []byte("second")))
+			setRetiredFaults(e.Root, selectServers)
+			newClientWithHash(newEpochHandler(t, newEpochConfig(e, e.Root.Network))).requireReply(t, path, http.StatusOK, "second")
+		})
+		requireUnavailable(t, verifyWithoutAdministrators(t, selectServers))
 	}
 }
 
-// The gateway cannot tell this from a forged commitment in a network that has not changed, which must not halt a rollup.
-func TestKnownIssueBothRetiredQuorumsMakeANewGatewayDiscardACommitment(t *testing.T) {
-	err := verifyAtRetiredServers(t, func(c *retrievaltest.Cluster) (_, _ []roster.NodeID) { return c.Servers, nil })
+func TestBothRetiredQuorumsMakeNoGatewayDiscardACommitment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := retrievaltest.NewEpochs(t)
+		clusters, files := []*retrievaltest.Cluster{e.Root}, []*roster.Network{e.Root.Network}
+		for index, advance := range []func(uint64) *retrievaltest.Cluster{
+			e.Advance, e.AdvanceWithNewAdministrators, e.AdvanceWithNewAdministrators, e.Advance, e.Advance,
+		} {
+			clusters, files = append(clusters, advance(uint64(10*index+10))), append(files, e.GetChain().ExportRoot())
+			setRetiredFaults(clusters[index], selectOnlyDeniers)
+		}
+		for fileIndex, file := range files {
+			get := newClientWithHash(newEpochHandler(t, newEpochConfig(e, file)))
+			for _, later := range clusters[fileIndex+1:] {
+				get.requireReply(t, formatPath(t, later, later.AddBlock(later.Network.FirstHeight, []byte("block"))), http.StatusServiceUnavailable, "")
+			}
+		}
+		// A gateway without the link discards a commitment that lacks the first approval, so one with the link must too.
+		latest := clusters[len(clusters)-1]
+		block := latest.AddBlock(latest.Network.FirstHeight, []byte("block"))
+		newClientWithHash(newEpochHandler(t, newEpochConfig(e, files[len(files)-1]))).requireReply(t, formatPath(t, latest, block), http.StatusOK, "block")
+		latest.Approvals = latest.Approvals[1:]
+		for _, file := range []*roster.Network{files[0], files[len(files)-1]} {
+			newClientWithHash(newEpochHandler(t, newEpochConfig(e, file))).requireReply(t, formatPath(t, latest, block), http.StatusOK, "")
+		}
+	})
+}
+
+// The gateway cannot tell this from a forged commitment in a network without administrators, which must not halt a rollup.
+func TestKnownIssueBothRetiredQuorumsMakeAGatewayWithoutAdministratorsDiscardACommitment(t *testing.T) {
+	err := verifyWithoutAdministrators(t, selectOnlyDeniers)
 	if !errors.Is(err, altda.ErrInvalid) {
 		err = nil
 	}

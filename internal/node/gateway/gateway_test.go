@@ -52,7 +52,7 @@ func newGateway(t *testing.T, cluster *retrievaltest.Cluster, config HandlerConf
 }
 
 func encodeCommitment(t *testing.T, cluster *retrievaltest.Cluster, h header.Header) []byte {
-	return altda.Encode(h, headertest.CertifyJoint(t, cluster.Network, cluster.Keys, h.Hash()))
+	return altda.Encode(h, headertest.CertifyJoint(t, cluster.Network, cluster.Keys, h.Hash()), cluster.Approvals...)
 }
 
 func formatPath(t *testing.T, cluster *retrievaltest.Cluster, h header.Header) string {

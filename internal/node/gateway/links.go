@@ -34,8 +34,10 @@ func (h *handler) serveLink(writer http.ResponseWriter, request *http.Request) {
 	_, _ = writer.Write(links[0].Encode()) // The client detects a truncated link.
 }
 
-// verifyUnknownEpoch is altda.Verify after a search for further links. An epoch that stays unknown is
-// invalid only after a denial by both quorums of the newest one that is younger than the request.
+// verifyUnknownEpoch is altda.Verify after a search for further links.
+//
+// Invariant: a valid commitment carries an approval by the administrators of each earlier epoch, so no server can make it
+// invalid. The validity hash does not cover administrators, so a fresh denial by both quorums of the newest epoch is required too.
 func (h *handler) verifyUnknownEpoch(ctx context.Context, commitment []byte) error {
 	if !h.requests.TryAcquire(1) {
 		return errTooManyReads
@@ -47,11 +49,14 @@ func (h *handler) verifyUnknownEpoch(ctx context.Context, commitment []byte) err
 	}
 	denied, denialErr := h.Fetcher.ConfirmLatest(ctx)
 	_, err := altda.Verify(h.Fetcher.Chain.Get(), commitment)
+	decoded, _ := altda.Decode(commitment)
 	switch {
 	case !errors.Is(err, epoch.ErrUnknownEpoch):
 		return err
 	case denialErr != nil:
 		return fmt.Errorf("%w: %w", err, denialErr)
+	case denied.IsSuccessorApproved(decoded.Approvals):
+		return fmt.Errorf("%w; its administrators have approved a later one, but its servers have no link: %w", err, retrieval.ErrUnavailable)
 	}
 	return fmt.Errorf("%w: %w, and the servers of epoch %d deny a later one", altda.ErrInvalid, err, denied.Latest().Epoch)
 }

@@ -8,11 +8,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/protocol/header"
-	"github.com/baltra/dasnet/internal/protocol/roster"
 )
 
 const (
@@ -22,9 +22,11 @@ const (
 	rangePrefix = "\x01\x64\x03"
 	rangeSize   = 4 + 4
 
+	maxApprovalsSize = 1 + epoch.MaxApprovalCount*epoch.ApprovalSize
+
 	// MaxSize is the length in bytes of a commitment of the largest roster.
 	// A commitment omits the producer's signature, which every voter has verified.
-	MaxSize = len(rangePrefix) + rangeSize + header.MaxSize - ed25519.SignatureSize + header.MaxJointCertificateSize
+	MaxSize = len(rangePrefix) + rangeSize + header.MaxSize - ed25519.SignatureSize + maxApprovalsSize + header.MaxJointCertificateSize
 )
 
 // ErrInvalid marks a commitment that refers to no data, for every verifier and at any time.
@@ -35,14 +37,22 @@ var ErrInvalid = errors.New("invalid commitment")
 var ErrEarlierEpoch = errors.New("commitment of an earlier epoch")
 
 // Encode returns the commitment to the block of h, which has the given joint certificate.
-func Encode(h header.Header, joint header.Certificate) []byte {
-	return append(h.AppendBody([]byte(prefix)), joint...)
+// approvals is the result of epoch.Chain.ListApprovals for the epoch of h.
+func Encode(h header.Header, joint header.Certificate, approvals ...epoch.Approval) []byte {
+	return appendCertifiedHeader([]byte(prefix), h, joint, approvals)
 }
 
 // EncodeRange is Encode for length bytes of the block from offset.
-func EncodeRange(h header.Header, joint header.Certificate, offset, length int) []byte {
+func EncodeRange(h header.Header, joint header.Certificate, offset, length int, approvals ...epoch.Approval) []byte {
 	commitment := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32([]byte(rangePrefix), uint32(offset)), uint32(length))
-	return append(h.AppendBody(commitment), joint...)
+	return appendCertifiedHeader(commitment, h, joint, approvals)
+}
+
+func appendCertifiedHeader(dst []byte, h header.Header, joint header.Certificate, approvals []epoch.Approval) []byte {
+	if dst = h.AppendBody(dst); len(approvals) > 0 {
+		dst = epoch.AppendApprovals(dst, approvals)
+	}
+	return append(dst, joint...)
 }
 
 // Verify returns the header in commitment, with a zero Signature. Its result depends on the IDs and the BLS keys of chain,
@@ -57,10 +67,10 @@ func Verify(chain *epoch.Chain, commitment []byte) (header.Header, error) {
 		return header.Header{}, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	h, joint := decoded.Header, decoded.Certificate
-	network, err := chain.GetHeaderNetwork(h)
+	_, err = chain.GetHeaderNetwork(h)
 	switch {
 	case err == nil:
-		err = verifyCertificate(network, h, joint)
+		err = decoded.verifySignatures(chain)
 	case !joint.IsWellFormedJoint():
 		err = errors.New("certificate is not a joint certificate of any roster")
 	case errors.Is(err, epoch.ErrUnknownEpoch):
@@ -68,8 +78,7 @@ func Verify(chain *epoch.Chain, commitment []byte) (header.Header, error) {
 	case errors.Is(err, epoch.ErrEpochEnded):
 		// A verifier without the next link accepts this certificate, so no other one may call it invalid.
 		endedErr := err
-		ended, _ := chain.GetNetwork(h.Epoch)
-		if err = verifyCertificate(ended, h, joint); err == nil {
+		if err = decoded.verifySignatures(chain); err == nil {
 			return header.Header{}, fmt.Errorf("retired keys have signed the commitment: %w", endedErr)
 		}
 	case h.NetworkID == root.ID && h.Epoch >= 1 && h.Epoch < root.Epoch:
@@ -99,6 +108,8 @@ type Commitment struct {
 	// Header has a zero Signature.
 	Header      header.Header
 	Certificate header.Certificate
+	// Approvals is empty in the root epoch. It shows to a verifier without the link that the epoch may exist.
+	Approvals []epoch.Approval
 	// Offset and Length are the committed bytes, which are the whole block in version 2.
 	Offset, Length int
 }
@@ -117,7 +128,12 @@ func Decode(commitment []byte) (Commitment, error) {
 	if hasRange {
 		offset, length = int64(reader.ReadUint32()), int64(reader.ReadUint32())
 	}
-	h, joint := header.ReadBody(reader), reader.ReadRemaining()
+	h := header.ReadBody(reader)
+	var approvals []epoch.Approval
+	if h.LinkHash != [32]byte{} {
+		approvals = epoch.ReadApprovals(reader)
+	}
+	joint := reader.ReadRemaining()
 	if err := reader.Finish(); err != nil {
 		return Commitment{}, fmt.Errorf("decode header: %w", err)
 	}
@@ -126,10 +142,16 @@ func Decode(commitment []byte) (Commitment, error) {
 	} else if length == 0 || offset+length > blockLength {
 		return Commitment{}, fmt.Errorf("range with offset %d and length %d is empty or outside the block of %d bytes", offset, length, blockLength)
 	}
-	return Commitment{h, joint, int(offset), int(length)}, nil
+	return Commitment{h, joint, approvals, int(offset), int(length)}, nil
 }
 
-func verifyCertificate(network *roster.Network, h header.Header, joint header.Certificate) error {
+// verifySignatures checks the approvals and the certificate of c, whose epoch is known to chain.
+func (c Commitment) verifySignatures(chain *epoch.Chain) error {
+	h, joint := c.Header, c.Certificate
+	if !slices.Equal(c.Approvals, chain.ListApprovals(h.Epoch)) {
+		return fmt.Errorf("the approvals are not those of epoch %d", h.Epoch)
+	}
+	network, _ := chain.GetNetwork(h.Epoch)
 	expectedSize := 1 + header.VoteSize + wire.GetBitmapSize(len(network.Storage)) + wire.GetBitmapSize(len(network.Relays))
 	if len(joint) != expectedSize {
 		return fmt.Errorf("certificate has %d bytes, expected a joint certificate of %d", len(joint), expectedSize)

@@ -14,8 +14,8 @@ import (
 
 const approvalDomain = "dasnet/approval/v1"
 
-// approval is a sum of administrators' signatures. It is zero in an unsigned proposal.
-type approval struct {
+// signatureSum is a sum of administrators' signatures. It is zero in an unsigned proposal.
+type signatureSum struct {
 	signers   uint16 // has bit i set if administrator i signed
 	signature [bls.SignatureSize]byte
 }
@@ -27,8 +27,13 @@ type Signature struct {
 	Value              [bls.SignatureSize]byte
 }
 
-func encodeApprovalMessage(proposalHash header.Hash) []byte {
-	return slices.Concat([]byte(approvalDomain), proposalHash[:])
+// encodeApprovalMessage repeats the network ID and the epoch, so that an Approval proves them without its proposal.
+func encodeApprovalMessage(networkID [32]byte, epoch uint32, proposalHash header.Hash) []byte {
+	return slices.Concat([]byte(approvalDomain), networkID[:], binary.BigEndian.AppendUint32(nil, epoch), proposalHash[:])
+}
+
+func (p *Proposal) encodeApprovalMessage() []byte {
+	return encodeApprovalMessage(p.NetworkID, p.Epoch, p.Hash())
 }
 
 // SignProposal returns the signature of p by key, which must be an administrator's of the latest epoch.
@@ -38,7 +43,7 @@ func (c *Chain) SignProposal(key *bls.PrivateKey, p *Proposal) (Signature, error
 	if index < 0 {
 		return Signature{}, fmt.Errorf("the key is not an administrator's of epoch %d", c.Latest().Epoch)
 	}
-	return Signature{p.Hash(), index, key.Sign(encodeApprovalMessage(p.Hash())).Bytes()}, nil
+	return Signature{p.Hash(), index, key.Sign(p.encodeApprovalMessage()).Bytes()}, nil
 }
 
 // CheckSignature returns an error unless signature is a valid signature of p by an administrator of the latest epoch.
@@ -49,13 +54,13 @@ func (c *Chain) CheckSignature(p *Proposal, signature Signature) error {
 	case signature.AdministratorIndex < 0 || signature.AdministratorIndex >= count:
 		return fmt.Errorf("administrator index %d out of range [0, %d)", signature.AdministratorIndex, count)
 	}
-	return approval{1 << signature.AdministratorIndex, signature.Value}.verifySignature(c.Latest(), p.Hash())
+	return signatureSum{1 << signature.AdministratorIndex, signature.Value}.verifySignature(c.Latest(), p.encodeApprovalMessage())
 }
 
 // Approve returns p with the sum of signatures, which must reach the threshold. It ignores duplicates.
 func (c *Chain) Approve(p *Proposal, signatures []Signature) (*Proposal, error) {
 	approved := *p
-	approved.approval = approval{}
+	approved.approval = signatureSum{}
 	var points []bls.Signature
 	for _, signature := range signatures {
 		if err := c.CheckSignature(p, signature); err != nil {
@@ -78,26 +83,31 @@ func (c *Chain) Approve(p *Proposal, signatures []Signature) (*Proposal, error) 
 func (c *Chain) CheckApproval(p *Proposal) error { return p.checkApproval(c.Latest()) }
 
 func (p *Proposal) checkApproval(previous *roster.Network) error {
-	administrators, signerCount := previous.Administrators, bits.OnesCount16(p.approval.signers)
 	if err := p.checkPosition(previous); err != nil {
 		return err
 	}
+	return p.approval.verifyThreshold(previous, p.encodeApprovalMessage())
+}
+
+// verifyThreshold returns an error unless enough administrators of previous have signed message.
+func (s signatureSum) verifyThreshold(previous *roster.Network, message []byte) error {
+	administrators, signerCount := previous.Administrators, bits.OnesCount16(s.signers)
 	switch {
 	case len(administrators.Keys) == 0:
 		return ErrNoAdministrators
-	case bits.Len16(p.approval.signers) > len(administrators.Keys):
-		return fmt.Errorf("administrator index %d out of range [0, %d)", bits.Len16(p.approval.signers)-1, len(administrators.Keys))
+	case bits.Len16(s.signers) > len(administrators.Keys):
+		return fmt.Errorf("administrator index %d out of range [0, %d)", bits.Len16(s.signers)-1, len(administrators.Keys))
 	case signerCount < administrators.Threshold:
 		return fmt.Errorf("%d of the %d administrators signed the proposal, expected at least %d",
 			signerCount, len(administrators.Keys), administrators.Threshold)
 	}
-	return p.approval.verifySignature(previous, p.Hash())
+	return s.verifySignature(previous, message)
 }
 
-func (a approval) verifySignature(previous *roster.Network, proposalHash header.Hash) error {
-	message, signers := encodeApprovalMessage(proposalHash), binary.LittleEndian.AppendUint16(nil, a.signers)
-	isValid := previous.CheckSignature(message, slices.Concat(signers, a.signature[:]), func() bool {
-		signature, err := bls.DecodeSignature(a.signature)
+func (s signatureSum) verifySignature(previous *roster.Network, message []byte) error {
+	signers := binary.LittleEndian.AppendUint16(nil, s.signers)
+	isValid := previous.CheckSignature(message, slices.Concat(signers, s.signature[:]), func() bool {
+		signature, err := bls.DecodeSignature(s.signature)
 		return err == nil && previous.Administrators.KeySet().SumKeys(wire.Bitmap(signers)).Verify(message, signature)
 	})
 	if !isValid {

@@ -20,6 +20,8 @@ var (
 	ErrMissingLink = errors.New("missing link")
 	// ErrConflict marks a second valid link for one epoch. The keys of the epoch before it are compromised.
 	ErrConflict = errors.New("conflicting link")
+	// ErrUnapprovedLink marks a link that the storage nodes have certified, but not under the administrators that the verifier knows.
+	ErrUnapprovedLink = errors.New("the storage nodes have certified the link")
 	// ErrNoAdministrators means that the root epoch lists no keys under which a link could be valid.
 	ErrNoAdministrators = errors.New("the network file lists no administrators, so it cannot follow a change of members; " +
 		"use the file that \"dasnet network upgrade\" wrote with the administrators' keys")
@@ -30,6 +32,8 @@ type Chain struct {
 	// links[i] leads from networks[i] to networks[i+1].
 	networks []*roster.Network
 	links    []*Link
+	// approvals[i] is the result of ListApprovals for networks[i].
+	approvals [][]Approval
 }
 
 // NewChain returns the chain of root and of the links in its network file, which it verifies.
@@ -46,7 +50,7 @@ func NewChain(root *roster.Network) (*Chain, error) {
 
 // readFileLinks returns the chain up to the first invalid link of root.EncodedLinks, and that link's error.
 func readFileLinks(root *roster.Network) (*Chain, error) {
-	chain := &Chain{networks: []*roster.Network{root}}
+	chain := &Chain{networks: []*roster.Network{root}, approvals: [][]Approval{nil}}
 	for index, encoded := range root.EncodedLinks {
 		var extended *Chain
 		link, err := DecodeLink(encoded)
@@ -107,7 +111,10 @@ func (c *Chain) ExtendAnnounced(link *Link, verifiedSummary []byte) (*Chain, err
 	case isKnownEpoch:
 		return nil, fmt.Errorf("%w: epoch %d has the valid links %x and %s", ErrConflict, link.Epoch(), known.LinkHash, link.Hash())
 	}
-	return &Chain{networks: append(slices.Clip(c.networks), next), links: append(slices.Clip(c.links), link)}, nil
+	return &Chain{
+		networks: append(slices.Clip(c.networks), next), links: append(slices.Clip(c.links), link),
+		approvals: append(slices.Clip(c.approvals), c.deriveApprovals(link)),
+	}, nil
 }
 
 // Root returns the epoch of the network file's tables.

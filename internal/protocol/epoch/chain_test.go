@@ -195,7 +195,11 @@ func TestReplacedAdministratorsApproveNothing(t *testing.T) {
 	_, err = fixture.Chain.Approve(proposal, []epoch.Signature{signature})
 	requireSuccess(t, err)
 	hash := proposal.Hash()
-	signature.Value = fixture.AdministratorKeys[0].Sign(append([]byte("dasnet/approval/v1"), hash[:]...)).Bytes()
+	message := slices.Concat([]byte("dasnet/approval/v1"), proposal.NetworkID[:], []byte{0, 0, 0, 3}, hash[:])
+	if key.Sign(message).Bytes() != signature.Value {
+		t.Error("the signature does not cover the specified message")
+	}
+	signature.Value = fixture.AdministratorKeys[0].Sign(message).Bytes()
 	_, err = fixture.Chain.Approve(proposal, []epoch.Signature{signature})
 	expectError(t, err, "signature is invalid")
 }

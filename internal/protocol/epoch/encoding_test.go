@@ -61,7 +61,10 @@ func TestVectors(t *testing.T) {
 	root, link := newVectorLink(t)
 	file, err := root.EncodeFile()
 	requireSuccess(t, err)
+	chain, err := root.Extend(link)
+	requireSuccess(t, err)
 	wiretest.CheckVectors(t, map[string]any{
+		"approved_hash": link.Proposal.ApprovedHash(), "approvals": hex.EncodeToString(epoch.AppendApprovals(nil, chain.ListApprovals(link.Epoch()))),
 		"network_file": string(file), "proposal": hex.EncodeToString(link.Proposal.Encode()), "proposal_hash": link.Proposal.Hash(),
 		"link": hex.EncodeToString(link.Encode()), "link_hash": link.Hash(), "summary": hex.EncodeToString(link.Summary()),
 	})

@@ -34,10 +34,10 @@ type Link struct {
 // Epoch returns the epoch that l starts.
 func (l *Link) Epoch() uint32 { return l.Proposal.Epoch }
 
-// Hash returns the LinkHash of the epoch's headers. It covers everything except the signatures.
+// Hash returns the LinkHash of the epoch's headers. It covers everything except the certificate.
 func (l *Link) Hash() header.Hash {
-	proposalHash := l.Proposal.Hash()
-	return sha256.Sum256(binary.BigEndian.AppendUint64(slices.Concat([]byte(linkDomain), proposalHash[:]), l.FirstHeight))
+	approvedHash := l.Proposal.ApprovedHash()
+	return sha256.Sum256(binary.BigEndian.AppendUint64(slices.Concat([]byte(linkDomain), approvedHash[:]), l.FirstHeight))
 }
 
 func (l *Link) encodeVoteMessage() []byte {
@@ -90,6 +90,9 @@ func VerifySummary(outgoing *roster.Network, data []byte) (firstHeight uint64, e
 // verifySignatures checks, with two pairing checks and without the body, that l follows previous.
 func (l *Link) verifySignatures(previous *roster.Network) error {
 	if err := l.Proposal.checkApproval(previous); err != nil {
+		if l.Proposal.checkPosition(previous) == nil && l.Certificate.VerifyStatement(previous, l.encodeVoteMessage()) == nil {
+			return fmt.Errorf("%w, but %w", ErrUnapprovedLink, err)
+		}
 		return err
 	}
 	if l.FirstHeight <= previous.FirstHeight || l.FirstHeight > header.MaxHeight {

@@ -29,6 +29,7 @@ const (
 
 	formatVersion  = 1
 	proposalDomain = "dasnet/proposal/v1"
+	approvedDomain = "dasnet/approved-proposal/v1"
 	// maxBodySize leaves room for the other fields of a link.
 	maxBodySize = MaxLinkSize - 1<<10
 )
@@ -60,7 +61,7 @@ type Proposal struct {
 	LeadHeights                    int
 	Lost                           []ed25519.PublicKey
 
-	approval approval
+	approval signatureSum
 	// previousRosterHash binds a root epoch's keys, which no link hash does.
 	previousRosterHash [32]byte
 	// body encodes previousRosterHash, CreatedAt, LeadHeights and Lost, and ends with encodedNetwork.
@@ -108,6 +109,11 @@ func checkLeadHeights(leadHeights int) error {
 // Hash covers everything except the signatures.
 func (p *Proposal) Hash() header.Hash {
 	return sha256.Sum256(p.appendHashedFields([]byte(proposalDomain)))
+}
+
+// ApprovedHash also covers the administrators' signature. Storage nodes agree on it, so that an epoch has one Approval.
+func (p *Proposal) ApprovedHash() header.Hash {
+	return sha256.Sum256(slices.Concat([]byte(approvedDomain), p.encodePrefix()))
 }
 
 // CheckAge returns an error if p is older than ProposalLifetime at now.

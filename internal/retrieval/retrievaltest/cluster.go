@@ -44,6 +44,8 @@ const (
 type Cluster struct {
 	Network *roster.Network
 	Keys    map[roster.NodeID]*roster.PrivateKey
+	// Approvals belong in each commitment of Network.
+	Approvals []epoch.Approval
 	// Storage lists the storage nodes. Servers lists them and then the relays,
 	// which know headers but hold no shards.
 	Storage, Servers []roster.NodeID

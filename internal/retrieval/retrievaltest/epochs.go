@@ -33,15 +33,23 @@ func NewEpochs(t testing.TB) *Epochs {
 }
 
 // Advance replaces every member, adds a storage node, and returns the servers of that epoch.
-func (e *Epochs) Advance(firstHeight uint64) *Cluster {
+func (e *Epochs) Advance(firstHeight uint64) *Cluster { return e.advance(firstHeight, false) }
+
+// AdvanceWithNewAdministrators is Advance with a link that also replaces the administrators.
+func (e *Epochs) AdvanceWithNewAdministrators(firstHeight uint64) *Cluster {
+	return e.advance(firstHeight, true)
+}
+
+func (e *Epochs) advance(firstHeight uint64, replaceAdministrators bool) *Cluster {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	outgoing := e.clusters[len(e.clusters)-1]
 	everyNode := outgoing.Network.ListNodes(roster.RoleProducer, roster.RoleStorage, roster.RoleRelay)
-	link := e.fixture.Advance(e.t, epochtest.Edit{Replace: everyNode, Add: []roster.Role{roster.RoleStorage}}, firstHeight)
-	e.clusters = append(e.clusters, newCluster(e.t, e.fixture.Chain.Latest(), e.fixture.GetKeys(link.Epoch())))
+	link := e.fixture.Advance(e.t, epochtest.Edit{Replace: everyNode, Add: []roster.Role{roster.RoleStorage}, ReplaceAdministrators: replaceAdministrators}, firstHeight)
+	next := newCluster(e.t, e.fixture.Chain.Latest(), e.fixture.GetKeys(link.Epoch()))
+	next.Approvals, e.clusters = e.fixture.Chain.ListApprovals(link.Epoch()), append(e.clusters, next)
 	outgoing.UpdateEpochStatus(func(status *retrieval.EpochStatus) { status.Successor = link })
-	return e.clusters[len(e.clusters)-1]
+	return next
 }
 
 // Expire ends the retention of the epoch of expired and switches its servers off.

@@ -29,7 +29,7 @@ const (
 // Submit returns nil once a quorum of the storage nodes has endorsed proposal. Run then finishes the agreement.
 // Only a storage node calls it.
 func (s *Server) Submit(ctx context.Context, proposal *epoch.Proposal) error {
-	hash := proposal.Hash()
+	hash := proposal.ApprovedHash()
 	if current, _ := s.getState(); current.best.proposalHash == hash {
 		return nil
 	}
@@ -42,7 +42,7 @@ func (s *Server) Submit(ctx context.Context, proposal *epoch.Proposal) error {
 	if err != nil {
 		return fmt.Errorf("the proposal is not endorsed: %w", err)
 	}
-	s.runtime.Logger.Info("proposal endorsed", "next_epoch", proposal.Epoch, "proposal_hash", hash)
+	s.runtime.Logger.Info("proposal endorsed", "next_epoch", proposal.Epoch, "proposal_hash", proposal.Hash())
 	if err := s.mergeState(state{best: endorsement}, proposal); err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ func (s *Server) CertifyHiddenLink(ctx context.Context, proposal *epoch.Proposal
 	defer cancel()
 	confirmations.Go(func() { s.confirmPromises(ctx) })
 	network := s.runtime.Network
-	next := request{statement: statement{phaseEndorse, ballot{proposalHash: proposal.Hash()}}}
+	next := request{statement: statement{phaseEndorse, ballot{proposalHash: proposal.ApprovedHash()}}}
 	for link == nil {
 		result := certified{statement: next.statement}
 		statementVotes, linkVotes := header.NewStatementAggregator(network, next.encodePreimage(network)), epoch.NewAggregator(network, proposal, firstHeight)
@@ -35,7 +35,7 @@ func (s *Server) CertifyHiddenLink(ctx context.Context, proposal *epoch.Proposal
 		if (witness.Replication{Nodes: nodes, Preferred: nodes, StoreAt: c.requestVote, IsSufficient: c.hasCertificate}).Run(ctx); !c.isComplete {
 			return nil
 		}
-		next = request{statement{next.phase + 1, ballot{1, proposal.Hash(), firstHeight}}, result}
+		next = request{statement{next.phase + 1, ballot{1, proposal.ApprovedHash(), firstHeight}}, result}
 	}
 	return link
 }

@@ -221,14 +221,9 @@ func (s *Server) verifyCertified(c certified, supplied *epoch.Proposal) (*epoch.
 		}
 	}
 	for _, proposal := range proposals {
-		if proposal == nil || proposal.Hash() != c.proposalHash {
-			continue
+		if proposal != nil && proposal.ApprovedHash() == c.proposalHash {
+			return proposal, nil
 		}
-		if proposal == supplied { // The hash does not cover the administrators' signatures.
-			chain, _ := s.runtime.Chain.Get()
-			return proposal, chain.CheckApproval(proposal)
-		}
-		return proposal, nil
 	}
 	return nil, transport.WithCode(codeUnknownProposal, fmt.Errorf("proposal %s is unknown", c.proposalHash))
 }
@@ -324,7 +319,7 @@ func (s *Server) getHighestHeight() uint64 {
 
 // endorseProposal returns nil if proposal has hash and may follow the epoch.
 func (s *Server) endorseProposal(hash header.Hash, proposal *epoch.Proposal) error {
-	if proposal == nil || proposal.Hash() != hash {
+	if proposal == nil || proposal.ApprovedHash() != hash {
 		return transport.WithCode(codeUnknownProposal, fmt.Errorf("the request lacks proposal %s", hash))
 	}
 	chain, _ := s.runtime.Chain.Get()
@@ -333,7 +328,7 @@ func (s *Server) endorseProposal(hash header.Hash, proposal *epoch.Proposal) err
 	}
 	s.checkMutex.Lock()
 	defer s.checkMutex.Unlock()
-	if err := proposal.CheckAge(s.runtime.Now()); err != nil || s.endorsed != nil && s.endorsed.Hash() == hash {
+	if err := proposal.CheckAge(s.runtime.Now()); err != nil || s.endorsed != nil && s.endorsed.ApprovedHash() == hash {
 		return err
 	}
 	if _, err := chain.CheckChange(proposal, s.runtime.GetLowestRetainedNetwork().FirstHeight); err != nil {

@@ -65,7 +65,7 @@ func (f *fixture) certify(s statement) certified {
 }
 
 func (f *fixture) newPreparation(round, firstHeight uint64) request {
-	hash := f.proposal.Hash()
+	hash := f.proposal.ApprovedHash()
 	return request{statement{phasePrepare, ballot{round, hash, firstHeight}}, f.certify(statement{phaseEndorse, ballot{proposalHash: hash}})}
 }
 

@@ -48,9 +48,11 @@ func (s *server) handlePut(writer http.ResponseWriter, request *http.Request, ca
 	} else if err != nil {
 		return receipt, err
 	}
-	commitment := altda.Encode(certified, joint)
+	chain, _ := s.host.Chain.Get()
+	approvals := chain.ListApprovals(certified.Epoch)
+	commitment := altda.Encode(certified, joint, approvals...)
 	if receipt.Length > 0 {
-		commitment = altda.EncodeRange(certified, joint, receipt.Offset, receipt.Length)
+		commitment = altda.EncodeRange(certified, joint, receipt.Offset, receipt.Length, approvals...)
 	}
 	writer.Header().Set("Content-Type", "application/octet-stream")
 	_, _ = writer.Write(commitment)

@@ -17,10 +17,12 @@ import (
 type Fixture struct {
 	// Chain grows with each call of Advance.
 	Chain *epoch.Chain
-	// AdministratorKeys are the three keys of every epoch, of which two must sign.
+	// AdministratorKeys are the three keys of the root epoch, of which two must sign.
 	AdministratorKeys []*bls.PrivateKey
 
 	keysByIdentity map[string]*roster.PrivateKey
+	// administratorKeysByHash is indexed by roster.Administrators.ComputeHash.
+	administratorKeysByHash map[[32]byte][]*bls.PrivateKey
 }
 
 // Edit describes the next epoch. Node IDs are those of the latest epoch.
@@ -31,6 +33,8 @@ type Edit struct {
 	Replace []roster.NodeID
 	// Add has the role of each new member that follows the others.
 	Add []roster.Role
+	// ReplaceAdministrators gives the next epoch three new administrators.
+	ReplaceAdministrators bool
 	// LeadHeights is that of epoch.Change.
 	LeadHeights int
 	// EditMember, if set, is called for each member of the next epoch, for example to set the addresses of a new one.
@@ -49,23 +53,31 @@ func New(t testing.TB, storageCount, relayCount int) *Fixture {
 // NewWithRoot returns a fixture whose root is a copy of network with administrators.
 func NewWithRoot(t testing.TB, network *roster.Network, keys map[roster.NodeID]*roster.PrivateKey) *Fixture {
 	t.Helper()
-	fixture := &Fixture{keysByIdentity: make(map[string]*roster.PrivateKey)}
+	fixture := &Fixture{keysByIdentity: make(map[string]*roster.PrivateKey), administratorKeysByHash: make(map[[32]byte][]*bls.PrivateKey)}
 	for _, key := range keys {
 		fixture.keysByIdentity[string(key.IdentityKey())] = key
 	}
-	var publicKeys []*bls.PublicKey
-	for index := range 3 {
-		key, err := bls.DeriveKey(network.ID[:], fmt.Sprint("administrator-", index))
-		requireSuccess(t, err)
-		fixture.AdministratorKeys, publicKeys = append(fixture.AdministratorKeys, key), append(publicKeys, key.DerivePublicKey())
-	}
-	administrators, err := roster.NewAdministrators(publicKeys, 2)
-	requireSuccess(t, err)
-	network, err = network.WithAdministrators(administrators)
+	administrators := fixture.newAdministrators(t, network.ID)
+	fixture.AdministratorKeys = fixture.administratorKeysByHash[administrators.ComputeHash()]
+	network, err := network.WithAdministrators(administrators)
 	requireSuccess(t, err)
 	fixture.Chain, err = epoch.NewChain(network)
 	requireSuccess(t, err)
 	return fixture
+}
+
+func (f *Fixture) newAdministrators(t testing.TB, networkID [32]byte) roster.Administrators {
+	var keys []*bls.PrivateKey
+	var publicKeys []*bls.PublicKey
+	for index := range 3 {
+		key, err := bls.DeriveKey(networkID[:], fmt.Sprint("administrator-", 3*len(f.administratorKeysByHash)+index))
+		requireSuccess(t, err)
+		keys, publicKeys = append(keys, key), append(publicKeys, key.DerivePublicKey())
+	}
+	administrators, err := roster.NewAdministrators(publicKeys, 2)
+	requireSuccess(t, err)
+	f.administratorKeysByHash[administrators.ComputeHash()] = keys
+	return administrators
 }
 
 func requireSuccess(t testing.TB, err error) {
@@ -132,8 +144,12 @@ func (f *Fixture) NewChange(t testing.TB, edit Edit) epoch.Change {
 	if edit.EditParameters != nil {
 		edit.EditParameters(&parameters)
 	}
+	administrators := latest.Administrators
+	if edit.ReplaceAdministrators {
+		administrators = f.newAdministrators(t, latest.ID)
+	}
 	var err error
-	change.Network, err = latest.NewSuccessor(parameters, members, latest.Administrators)
+	change.Network, err = latest.NewSuccessor(parameters, members, administrators)
 	requireSuccess(t, err)
 	return change
 }
@@ -146,11 +162,11 @@ func (f *Fixture) Propose(t testing.TB, edit Edit) *epoch.Proposal {
 	return f.Approve(t, proposal)
 }
 
-// Approve returns proposal with the signatures of the first two administrators.
+// Approve returns proposal with the signatures of the first two administrators of the latest epoch.
 func (f *Fixture) Approve(t testing.TB, proposal *epoch.Proposal) *epoch.Proposal {
 	t.Helper()
 	var signatures []epoch.Signature
-	for _, key := range f.AdministratorKeys[:2] {
+	for _, key := range f.administratorKeysByHash[f.Chain.Latest().Administrators.ComputeHash()][:2] {
 		signature, err := f.Chain.SignProposal(key, proposal)
 		requireSuccess(t, err)
 		signatures = append(signatures, signature)
