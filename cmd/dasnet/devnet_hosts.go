@@ -18,8 +18,19 @@ func newPlanCommand() *cobra.Command {
 	var flags requestFlags
 	var hostsPath, directory string
 	command := &cobra.Command{
-		Use:     "plan --hosts FILE --output DIR",
-		Short:   "Assign the nodes of a devnet to several machines",
+		Use:   "plan --hosts FILE --output DIR",
+		Short: "Assign the nodes of a devnet to several machines",
+		Long: `Assign the nodes of a devnet to several machines. A role's nodes are spread evenly over its hosts:
+
+  base_port = 12000  # each address uses consecutive ports from here
+  host = [
+    { name = "a", address = "10.0.0.1", roles = ["producer", "storage"] },
+    { name = "b{1..9}", max_open_files = 65536 },
+  ]
+
+A host's address defaults to its name, max_open_files to this machine's limit, and roles to all but "follower".
+The first "reader" host runs the reads, or else the producer's host. Each host serves /v1/clock, /v1/start,
+/v1/blocks and /v1/connections on its first port, read-only and without authentication.`,
 		Example: "  dasnet devnet plan --hosts hosts.toml --scenario storage-crash --output plan",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -1,7 +1,8 @@
 # The rules hold for scrape intervals of up to a minute, which is Prometheus's default:
 # - A range is at least 4m, so that it has two samples even if a scrape fails.
 # - Nodes are scraped at different times, so a node is compared with the others' values of 90s earlier.
-# - An alert on a single event uses dasnet:events:recent.
+# - An alert on a single event uses dasnet:events:recent, so a new Prometheus reports a running node's earlier events once.
+# Test them with: promtool test rules deploy/prometheus/*_test.yml
 groups:
   - name: dasnet-events
     rules:

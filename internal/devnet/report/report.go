@@ -12,7 +12,7 @@ import (
 // formatVersion is the version of the JSON report.
 const formatVersion = 1
 
-// Report is the result of one run. Its fields are documented in docs/checking.md.
+// Report is the result of one run. docs/checking.md defines its latencies and costs.
 type Report struct {
 	Version int         `json:"version"`
 	Run     history.Run `json:"run"`
@@ -35,18 +35,22 @@ type Report struct {
 	Followers   *Followers   `json:"followers,omitempty"`
 	CatchUp     CatchUp      `json:"catch_up"`
 	Stages      []Stage      `json:"stages"`
-	Hops        []Hop        `json:"hops"`
+	// Hops has the stages "receipt" of the producer; "verified", "certified" (jointly), "exit", "middle" and "entry" (the samples
+	// were sent in that role) of a relay; and "verdict". They come from /debug/trace, so a killed server loses its latest ones.
+	Hops []Hop `json:"hops"`
 	// HopsByHeight holds the servers' hops of each honest block.
 	HopsByHeight map[uint64][]Hop `json:"hops_by_height"`
 
 	// PhaseTables divide the blocks among themselves, in scheduled order.
-	PhaseTables     []PhaseTable             `json:"phase_tables"`
+	PhaseTables []PhaseTable `json:"phase_tables"`
+	// MissingVerdicts describes up to three nodes of each swarm that lacked a verdict 1 s before the end of the run.
 	MissingVerdicts []history.MissingVerdict `json:"missing_verdicts,omitempty"`
 	// TrafficPerBlock covers all blocks, by role.
 	TrafficPerBlock map[string]Traffic `json:"traffic_per_block"`
 	ServerTraffic   []ServerTraffic    `json:"server_traffic"`
 
-	// DeliveredBlockCount is the denominator of the servers' per-block costs.
+	// DeliveredBlockCount is the denominator of the servers' per-block costs: the blocks that a light node
+	// reported available, or that were certified while none was online.
 	DeliveredBlockCount int                 `json:"delivered_block_count"`
 	LightNodePerBlock   LightCost           `json:"light_node_per_block"`
 	CPUSecondsPerBlock  map[string]float64  `json:"cpu_seconds_per_block"` // summed over a role's processes

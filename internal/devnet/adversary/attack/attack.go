@@ -34,7 +34,17 @@ const (
 	RetiredKeys         = "retired-keys"
 )
 
-// Values of Options.Audience.
+// Values of Options.Audience, whose default is AudienceEveryone:
+//
+//   - everyone: every circuit that ends at a colluding exit.
+//   - first-askers: the oldest circuits, as many as 3,000 light nodes have, or half of all if that is fewer.
+//   - one-entry and victim: the clients of one colluding entry, and one of them.
+//   - retries: the circuits that were opened after the block.
+//   - late-joiners: the same, and at colluding entries only the clients that connected after the block.
+//   - header-to-few: three clients of each colluding entry. Nobody else gets the header.
+//
+// An exit cannot tell whose circuit it serves, so it answers every circuit that may belong to the audience, and
+// colluding middles and entries drop the rest. Samples that pass through honest ones reach other light nodes too.
 const (
 	AudienceEveryone    = "everyone"
 	AudienceFirstAskers = "first-askers"
@@ -68,21 +78,34 @@ const defaultDuration = 12 * time.Second // Exceeds the deadline of P3.
 type Options struct {
 	// Duration is how long colluding relays act, and the delay of a release.
 	Duration scenario.Duration `toml:"duration"`
-	Pattern  string            `toml:"pattern"`
-	Release  string            `toml:"release"`
-	Audience string            `toml:"audience"`
-	Method   string            `toml:"method"`
-	Defect   string            `toml:"defect"`
-	Circuits string            `toml:"circuits"`
+	// Pattern selects the withheld cells: "minimal" (the default; (k+1) x (k+1) cells on random rows and
+	// columns), "rows" (k+1 rows), "all", or for WithholdAllCollude "random" (as many as "minimal", anywhere).
+	Pattern string `toml:"pattern"`
+	// Release later discloses one more "cell", which repairs the minimal pattern, or the whole "block".
+	Release  string `toml:"release"`
+	Audience string `toml:"audience"`
+	// Method is "drop" (the default) or "delay", by 4 s.
+	Method string `toml:"method"`
+	// Defect is "cell" (the default), "row" (a valid row that breaks the columns), "row-root", "column-root",
+	// "padding" or "subtree" (a wrong root among undisclosed rows, which forces a fraud proof of 1.1 MB for 8 MiB).
+	Defect string `toml:"defect"`
+	// Circuits selects those that exits answer in each class: the "first" to have arrived (the default), "random"
+	// ones, or with "one-path" all whose middle is relay 0 and whose exit is relay 1, retries included.
+	Circuits string `toml:"circuits"`
 	// Disclosure is the number of cells that light nodes may retain, relative to the number that rebuilds the block.
 	Disclosure scenario.Fraction `toml:"disclosure"`
 	// Quadrant locates a wrong cell: 0 to 3 in row-major order.
-	Quadrant      int  `toml:"quadrant"`
-	HideRoots     bool `toml:"hide_roots"`
+	Quadrant int `toml:"quadrant"`
+	// HideRoots discloses only k+1 rows and no root list, which may be too little for a fraud proof.
+	// The block may then stay unknown if over a third of the storage nodes collude.
+	HideRoots bool `toml:"hide_roots"`
+	// SilentEntries makes colluding relays, up to a third of all, send no evidence. A third of their connections get the header
+	// and samples, a third everything but this block, and a third nothing. The first two also get false notices and statuses.
 	SilentEntries bool `toml:"silent_entries"`
 	// FloodNotices makes silent entries exceed a light node's quota of fraud notices.
 	FloodNotices bool `toml:"flood_notices"`
 	// Delivery is how silent entries answer a request for the fraud proof. By default they do not.
+	// They offer it first, and send a part every 3 s ("slow") or all but the last part ("truncated").
 	Delivery string `toml:"delivery"`
 	// Split is the share of honest servers that complete the first of two blocks first.
 	Split scenario.Fraction `toml:"split"`
