@@ -164,6 +164,7 @@ The journal records how dasnet came to be as it is. Each entry describes the cod
 - [Figures at af5d448](figures-at-af5d448.md)
 - [Figures as published at 22014cf](figures-at-22014cf.md)
 - [Figures of the promises' scenarios](figures-of-the-promises.md)
+- [Figures that the guides used to hold](figures-from-the-guides.md)
 - [P5 in detail: every signal, figure and limit at 4dfd9f83](linkability-in-detail.md)
 
 ### Checks and records
