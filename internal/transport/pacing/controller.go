@@ -76,6 +76,10 @@ func (c *controller) addRound(r round) {
 	}
 }
 
+// getSustainedRate bounds the rate by what the uplink has delivered. The rate itself holds only for bursts
+// as short as those that tested it, whose excess the bottleneck's queue absorbed.
+func (c *controller) getSustainedRate() float64 { return min(c.rate, max(c.peakRate, wideAreaRate)) }
+
 func (c *controller) decreaseRate(r round) {
 	lossyRate := c.rate
 	if c.clearCount > 0 {

@@ -21,22 +21,29 @@ type Pacer struct {
 	controller controller
 	// busyUntil is when the reserved bytes have left at the controller's rate.
 	busyUntil time.Time
-	monitor   monitor
+	// isBacklogSustained is set from a call of WaitSustained until the next time that no bytes are reserved.
+	isBacklogSustained bool
+	monitor            monitor
 }
 
 // Reserve returns how long the caller must wait before it writes size bytes. Reservations are served in order.
-func (p *Pacer) Reserve(size int) time.Duration {
+func (p *Pacer) Reserve(size int) time.Duration { return p.reserve(size, false) }
+
+func (p *Pacer) reserve(size int, isSustained bool) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()
 	var delay time.Duration
 	if rate := p.controller.rate; rate > 0 {
 		if p.busyUntil.Before(now) {
-			p.busyUntil = now
+			p.busyUntil, p.isBacklogSustained = now, false
+		}
+		if p.isBacklogSustained = p.isBacklogSustained || isSustained; p.isBacklogSustained {
+			rate = p.controller.getSustainedRate()
 		}
 		delay = max(0, p.busyUntil.Sub(now)-burstDuration)
 		duration := time.Duration(float64(size) / rate * float64(time.Second))
-		if p.busyUntil = p.busyUntil.Add(duration); delay > 0 {
+		if p.busyUntil = p.busyUntil.Add(duration); delay > 0 && !p.isBacklogSustained {
 			p.monitor.round.waitDuration += duration
 		}
 	}
@@ -55,6 +62,10 @@ func (p *Pacer) Wait(size int) {
 		time.Sleep(p.Reserve(size))
 	}
 }
+
+// WaitSustained is Wait for a write of a long burst on connections that the Pacer does not monitor, so no loss would lower the rate.
+// Until the backlog has drained, all writes keep to the sustained rate, and do not raise the rate.
+func (p *Pacer) WaitSustained(size int) { time.Sleep(p.reserve(size, true)) }
 
 // GetRate returns the limit in bytes per second, or 0 if there is none.
 func (p *Pacer) GetRate() float64 {

@@ -13,7 +13,8 @@ import (
 const (
 	gigabit    = 125e6 // bytes per second
 	packetSize = 64 << 10
-	linkCount  = 60
+	// The pacer monitors the first linkCount links, and not the next unmonitoredLinkCount.
+	linkCount, unmonitoredLinkCount = 60, 60
 )
 
 // bottleneck is a queue of 80 ms that drops what exceeds it. Its links have round trips of 4 to 240 ms.
@@ -25,7 +26,7 @@ type bottleneck struct {
 
 	linkMutex            sync.Mutex
 	busyUntil            time.Time
-	counters             [linkCount]Counters
+	counters             [linkCount + unmonitoredLinkCount]Counters
 	sentCount, dropCount int
 	packets              sync.WaitGroup
 }
@@ -75,6 +76,17 @@ func (b *bottleneck) sendPacket(index int) {
 	if counters.AckedBytes += packetSize; index < b.feigningCount {
 		counters.LostPackets++
 	}
+}
+
+// sendBurst sends size bytes, each packet after waitForTurn has returned, on the links that selectLink returns.
+func (b *bottleneck) sendBurst(size int, waitForTurn func(size int), selectLink func(packetIndex int) int) {
+	for index := range size / packetSize {
+		b.packets.Go(func() {
+			waitForTurn(packetSize)
+			b.sendPacket(selectLink(index))
+		})
+	}
+	b.packets.Wait()
 }
 
 // sendBursts sends 64 MiB every 2 s. It returns the mean time until a burst was acknowledged, and the fraction of dropped packets.
@@ -188,4 +200,34 @@ func TestFeignedLossesDoNotLowerTheFirstRateAmongFarPeers(t *testing.T) {
 			t.Errorf("rate is %.0f, expected %.0f", b.GetRate(), wideAreaRate)
 		}
 	})
+}
+
+// A relay's samples are bursts of 24 MB. Its fraud proofs are one of 161 MB, on the connections of light nodes.
+func TestSustainedBurstOnUnmonitoredLinksLosesLittleAfterShortBurstsHaveRaisedTheRate(t *testing.T) {
+	const shortBurstSize, sustainedBurstSize = 24e6, 161e6
+	for _, shortBurstCount := range []int{4, 6, 12, 40} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBottleneck(gigabit)
+			for index := range b.counters {
+				b.counters[index].MinRoundTrip = getRoundTrip(index)
+			}
+			for range shortBurstCount {
+				nextAt := time.Now().Add(time.Second)
+				b.sendBurst(shortBurstSize, b.Wait, func(index int) int { return index % linkCount })
+				time.Sleep(time.Until(nextAt))
+			}
+			b.sentCount, b.dropCount = 0, 0
+			start, rate := time.Now(), b.GetRate()
+			b.sendBurst(sustainedBurstSize, b.WaitSustained, func(index int) int { return linkCount + index%unmonitoredLinkCount })
+			duration, lossFraction := time.Since(start), float64(b.dropCount)/float64(b.sentCount)
+			t.Logf("after %d short bursts the rate is %.0f; the long one takes %v and loses %.3f", shortBurstCount, rate, duration, lossFraction)
+			if rate < 1.1*gigabit || lossFraction > maxLossFraction || duration > 1700*time.Millisecond {
+				t.Errorf("expected a rate above the bottleneck's, at most %v of loss, and at most 1.7 s", maxLossFraction)
+			}
+			time.Sleep(time.Second)
+			if b.GetRate() > rate*increaseFactor*increaseFactor {
+				t.Errorf("rate rose from %.0f to %.0f without a monitored write", rate, b.GetRate())
+			}
+		})
+	}
 }

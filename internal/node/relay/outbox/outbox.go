@@ -47,6 +47,8 @@ type Message struct {
 	Buffer *bufferpool.Buffer
 	// extraPacedSize is added to len(Data) in the pacer's account, and may be negative.
 	extraPacedSize int
+	// beginsTurn is set on the first message of EnqueueInOneTurn.
+	beginsTurn bool
 }
 
 // Encode returns message for one outbox.
@@ -86,6 +88,7 @@ func (o *Outbox) Enqueue(message Message) {
 
 // EnqueueInOneTurn adds control messages that wait for the pacer once, however large or small they are. Other
 // messages wait again for each write, so these outrank them, and the time of a small one still shows the backlog.
+// All subscribers request them together, so they are paced as a sustained burst.
 func (o *Outbox) EnqueueInOneTurn(messages []Message) (totalSize int) {
 	for _, message := range messages {
 		totalSize += len(message.Data)
@@ -93,6 +96,7 @@ func (o *Outbox) EnqueueInOneTurn(messages []Message) (totalSize int) {
 	for index, message := range messages {
 		if message.extraPacedSize = -len(message.Data); index == 0 {
 			message.extraPacedSize += max(totalSize, pacing.MaxUnpacedSize+1)
+			message.beginsTurn = true
 		}
 		o.Enqueue(message)
 	}
@@ -150,8 +154,10 @@ func (o *Outbox) writeQueue() {
 		if batch.Data == nil {
 			return
 		}
-		if o.limit.Pacer != nil {
-			o.limit.Pacer.Wait(len(batch.Data) + batch.extraPacedSize)
+		if pacer, pacedSize := o.limit.Pacer, len(batch.Data)+batch.extraPacedSize; pacer != nil && batch.beginsTurn {
+			pacer.WaitSustained(pacedSize)
+		} else if pacer != nil {
+			pacer.Wait(pacedSize)
 		}
 		err := o.conn.Write(batch.Data)
 		batch.Buffer.Release()
@@ -185,6 +191,7 @@ func (o *Outbox) takeBatch() (batch Message) {
 		for _, message := range o.queue[:count] {
 			batch.Data = append(batch.Data, message.Data...)
 			batch.extraPacedSize += message.extraPacedSize
+			batch.beginsTurn = batch.beginsTurn || message.beginsTurn
 			message.Buffer.Release()
 		}
 	}

@@ -137,6 +137,9 @@ func TestMessagesInOneTurnReserveAllTheirBytesWithTheFirstWrite(t *testing.T) {
 		o.EnqueueInOneTurn(messages)
 		var pacedSizes []int
 		for batch := o.takeBatch(); batch.Data != nil; batch = o.takeBatch() {
+			if batch.beginsTurn != (len(pacedSizes) == 0) {
+				t.Errorf("beginsTurn is %t for write %d, expected it only for the first", batch.beginsTurn, len(pacedSizes))
+			}
 			pacedSizes = append(pacedSizes, len(batch.Data)+batch.extraPacedSize)
 		}
 		if !slices.Equal(pacedSizes, test.expected) {
