@@ -18,6 +18,8 @@ const (
 	// totalWindowSize is divided among a server's links, down to minWindowSize each.
 	totalWindowSize = budget.ReceiveWindowSize
 	minWindowSize   = budget.MinLinkWindowSize
+	// minProducerWindowSize applies to a producer's messages, because it alone may have to send a whole block on one link.
+	minProducerWindowSize = budget.MinProducerWindowSize
 
 	// bulkBacklogLimit links with unhandled messages wake another handler, so that few buffers are in use.
 	bulkBacklogLimit = 3
@@ -25,9 +27,13 @@ const (
 	creditFrameSize = frameHeaderSize + 4
 )
 
-// computeWindowSize returns the cost of the low-priority messages that a link may have in transit or unhandled.
-func computeWindowSize(network *roster.Network) int64 {
-	return int64(max(minWindowSize, totalWindowSize/countPeers(network)))
+// computeWindowSize returns the cost of the low-priority messages that a sender with senderRole may have in transit or unhandled on one link.
+func computeWindowSize(network *roster.Network, senderRole roster.Role) int64 {
+	minSize := minWindowSize
+	if senderRole == roster.RoleProducer {
+		minSize = minProducerWindowSize
+	}
+	return int64(max(minSize, totalWindowSize/countPeers(network)))
 }
 
 // bulkFlow is the state of a link's low-priority messages in both directions.
@@ -47,7 +53,7 @@ type bulkFlow struct {
 
 // isBlockedByWindow reports whether frame must wait for credit.
 func (l *link) isBlockedByWindow(frame *queuedFrame) bool {
-	return frame.header.isBulkMessage() && frame.sentSize == 0 && l.bulk.sentCost.Load() >= l.windowSize
+	return frame.header.isBulkMessage() && frame.sentSize == 0 && l.bulk.sentCost.Load() >= l.sendWindowSize
 }
 
 func (l *link) handleCredit(payload []byte) error {
@@ -61,8 +67,8 @@ func (l *link) handleCredit(payload []byte) error {
 
 // chargeWindow fails if the peer began the message without credit.
 func (l *link) chargeWindow(header frameHeader) error {
-	if previousCost := l.bulk.receivedCost.Add(header.getCost()) - header.getCost(); previousCost >= l.windowSize {
-		return fmt.Errorf("message after %d unacknowledged bytes, the window is %d", previousCost, l.windowSize)
+	if previousCost := l.bulk.receivedCost.Add(header.getCost()) - header.getCost(); previousCost >= l.receiveWindowSize {
+		return fmt.Errorf("message after %d unacknowledged bytes, the window is %d", previousCost, l.receiveWindowSize)
 	}
 	return nil
 }
@@ -97,7 +103,7 @@ func (l *link) handleBulkMessages() {
 }
 
 // isCreditDue reports whether the credit needs a write of its own. A smaller one waits for the link's next write.
-func (l *link) isCreditDue() bool { return l.bulk.handledCost.Load() >= l.windowSize/2 }
+func (l *link) isCreditDue() bool { return l.bulk.handledCost.Load() >= l.receiveWindowSize/2 }
 
 // appendCredit appends a frame of creditFrameSize bytes, unless no message was handled since the last one.
 func (l *link) appendCredit(record []byte) []byte {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/roster"
+	"github.com/baltra/dasnet/internal/protocol/roster/rostertest"
 	"github.com/baltra/dasnet/internal/transport"
 	"github.com/baltra/dasnet/internal/transport/netem"
 )
@@ -60,5 +61,36 @@ func TestSlowLinkDeliversAReplyAndReportsItsProgress(t *testing.T) {
 				len(reply), reportedSize.Load(), replySize, err)
 		}
 		time.Sleep(time.Minute)
+	})
+}
+
+func TestOnlyAProducerHasAWindowOfAQuarterBlockInALargeRoster(t *testing.T) {
+	network, keys := rostertest.NewNetwork(t, 200, 128)
+	synctest.Test(t, func(t *testing.T) {
+		const messageSize, messageCount = 1<<20 - 512, 32 // A message costs 1 MiB.
+		c, resume := &cluster{t: t, network: network, keys: keys}, make(chan struct{})
+		ids := [2]roster.NodeID{{Role: roster.RoleProducer}, {Role: roster.RoleRelay}}
+		var nodes [2]*testNode
+		var handledCount atomic.Int64
+		for index, id := range ids {
+			nodes[index] = c.newMember(id)
+			nodes[index].Handle(kindCustom, messageSize, func(roster.NodeID, []byte) error {
+				<-resume
+				handledCount.Add(1)
+				return nil
+			})
+			nodes[index].Start()
+		}
+		time.Sleep(5 * time.Second)
+		for index, expectedCount := range []int{8, 1} {
+			for range messageCount {
+				nodes[index].Send(ids[1-index], kindCustom, transport.PriorityLow, make([]byte, messageSize))
+			}
+			synctest.Wait()
+			requireEqual(t, "messages without credit from "+ids[index].String(), messageCount-nodes[index].GetStatistics().QueuedBytes>>20, expectedCount)
+		}
+		close(resume)
+		synctest.Wait()
+		requireEqual(t, "handled messages", handledCount.Load(), 2*messageCount)
 	})
 }

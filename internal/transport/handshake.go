@@ -35,15 +35,21 @@ type credentials struct {
 	network *roster.Network
 	epoch   helloEpoch
 	digest  roster.Digest
-	// key is nil for an anonymous reader.
-	key ed25519.PrivateKey
+	// key and role are zero for an anonymous reader.
+	key  ed25519.PrivateKey
+	role roster.Role
 	// incarnation is drawn at each start, so a peer can distinguish a restart
 	// from a duplicate connection.
 	incarnation uint64
 }
 
 func newCredentials(network *roster.Network, key ed25519.PrivateKey) credentials {
-	return credentials{network: network, epoch: getHelloEpoch(network), digest: network.ComputeDigest(), key: key, incarnation: rand.Uint64()}
+	c := credentials{network: network, epoch: getHelloEpoch(network), digest: network.ComputeDigest(), key: key, incarnation: rand.Uint64()}
+	if key != nil {
+		self, _ := network.FindNode(key.Public().(ed25519.PublicKey))
+		c.role = self.Role
+	}
+	return c
 }
 
 // session is an encrypted connection. The handshake is Noise NN, after which
@@ -57,9 +63,10 @@ type session struct {
 	peer            roster.NodeID
 	peerIncarnation uint64
 	peerRoleSize    int // the number of storage nodes or relays if peer is one, and otherwise 0
-	windowSize      int64
 	isInbound       bool
 	createdAt       time.Time
+
+	sendWindowSize, receiveWindowSize int64
 }
 
 // dialSession connects to the roster member target and authenticates it.
@@ -90,7 +97,8 @@ func (p *Port) acceptSession(conn net.Conn) (*session, error) {
 
 // openSession runs exchange on conn, and closes conn if it fails.
 func openSession(ctx context.Context, conn net.Conn, initiator bool, exchange func(*session, *noise.HandshakeState) error) (*session, error) {
-	s := &session{conn: conn, records: newRecordReader(conn), windowSize: minWindowSize, isInbound: !initiator, createdAt: time.Now()}
+	s := &session{conn: conn, records: newRecordReader(conn), isInbound: !initiator, createdAt: time.Now()}
+	s.sendWindowSize, s.receiveWindowSize = minWindowSize, minWindowSize
 	err := s.runHandshakeStep(ctx, func() error {
 		state, err := noise.NewHandshakeState(noise.Config{
 			CipherSuite: noisecipher.AESGCM,
@@ -222,8 +230,8 @@ func (c credentials) readIdentity(s *session, label string, handshakeHash []byte
 			return err
 		}
 	}
-	s.windowSize = computeWindowSize(c.network)
 	s.peer, s.peerIncarnation, err = verifyIdentity(c.network, identity, slices.Concat([]byte(label), handshakeHash))
+	s.sendWindowSize, s.receiveWindowSize = computeWindowSize(c.network, c.role), computeWindowSize(c.network, s.peer.Role)
 	s.peerRoleSize = map[roster.Role]int{roster.RoleStorage: len(c.network.Storage), roster.RoleRelay: len(c.network.Relays)}[s.peer.Role]
 	return err
 }

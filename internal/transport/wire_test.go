@@ -35,7 +35,7 @@ func (c *writeCounter) Write(data []byte) (int, error) {
 // newDetachedLink returns a member link whose goroutines are not running.
 func newDetachedLink(ctx context.Context, conn net.Conn) *link {
 	s := &session{conn: conn, peer: roster.NodeID{Role: roster.RoleStorage}, sendCipher: noise.UnsafeNewCipherState(noisecipher.AESGCM, [32]byte{}, 0)}
-	s.windowSize, s.records = minWindowSize, newRecordReader(conn)
+	s.sendWindowSize, s.receiveWindowSize, s.records = minWindowSize, minWindowSize, newRecordReader(conn)
 	shared := new(endpoint)
 	shared.initialize(ctx, 1, roster.RoleStorage, new(counters), func(string) {})
 	l := newLink(ctx, s, shared, newRequestPool(memberRequestLimits))

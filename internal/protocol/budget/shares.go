@@ -85,6 +85,8 @@ const (
 	OutboxSize         = 128 * mebibyte
 	// MinLinkWindowSize is the least part of it for one link, so many links together exceed it.
 	MinLinkWindowSize = mebibyte
+	// MinProducerWindowSize replaces it for a producer's messages. It carries the largest block in four round trips.
+	MinProducerWindowSize = largestBlock / 4
 	// PendingSize covers 8 s at 32 MiB/s. It also bounds the blocks whose rows the producer holds.
 	PendingSize   = 8 * largestBlock
 	ExtendingSize = 2 * largestBlock
