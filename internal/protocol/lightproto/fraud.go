@@ -21,8 +21,8 @@ const (
 const (
 	// fraudPartSize leaves room for a part's framing within a buffer of 32 KiB.
 	fraudPartSize = 32<<10 - 512
-	// FraudWindowPartCount is the number of parts that one request may name. They hold the line proof of an 8 MiB block.
-	FraudWindowPartCount = 5
+	// FraudWindowPartCount is the number of parts that one request may name. They hold the header and any compact proof.
+	FraudWindowPartCount = 1 + (square.MaxCompactProofSize+fraudPartSize-1)/fraudPartSize
 )
 
 // FraudNotice reports that the sender has a fraud proof of ProofSize bytes, which GetFraudParts returns.
