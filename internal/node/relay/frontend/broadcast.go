@@ -9,12 +9,11 @@ import (
 )
 
 const (
-	// A broadcast reaches the subscribers within subscriberSpread, which paces their requests for a proof,
-	// and the other connections within the following standbySpread.
+	// A broadcast reaches the subscribers within subscriberSpread, and the other connections within the following standbySpread.
 	subscriberSpread, standbySpread = 500 * time.Millisecond, time.Second
-	// A relay with more standbys than maxStandbyWriteRate per second allows takes up to maxStandbySpread. Each light node
+	// A relay with more standbys than writeRatePerCore per second allows takes up to maxStandbySpread. Each light node
 	// has 11 standbys, so these writes are most of the cost of a series of mis-encoded blocks, which then share them.
-	maxStandbyWriteRate, maxStandbySpread = 2000, 4 * time.Second
+	writeRatePerCore, maxStandbySpread = 2000, 4 * time.Second
 	// Between blocks, and unless the evidence is part of a series, the rate is idleRateFactor times as high.
 	idleRateFactor = 2
 	// It writes to at least minBroadcastWriteCount connections per broadcastInterval.
@@ -38,17 +37,23 @@ func (f *Frontend) Broadcast(evidence lightproto.Message) {
 		}
 	})
 	go func() {
-		// Even a relay without subscribers lets entries go first, so that a node asks only its entry for a proof.
-		if f.spreadWrites(subscribed, subscriberSpread, false); len(subscribed) == 0 {
-			timing.Sleep(f.sessionContext, broadcastInterval)
-		}
-		spread := min(max(standbySpread, time.Duration(standbyCount)*time.Second/maxStandbyWriteRate), maxStandbySpread)
+		// Relays obtain a proof at different times. A node asks the first that announces it, so the earliest relay would serve
+		// many of its standbys too unless entries go first. That load grows with the number of nodes, and so does their lead.
+		standbyAt := time.Now().Add(min(time.Duration(1+len(subscribed)/minBroadcastWriteCount)*broadcastInterval, subscriberSpread))
+		f.spreadWrites(subscribed, f.getWriteDuration(len(subscribed), broadcastInterval, subscriberSpread), false)
+		timing.Sleep(f.sessionContext, time.Until(standbyAt))
+		spread := f.getWriteDuration(standbyCount, standbySpread, maxStandbySpread)
 		// The writes that are already scheduled come first, so that together they keep the rate.
-		delay := spread * time.Duration(standbyCount-len(standby)) / time.Duration(max(standbyCount, maxStandbyWriteRate))
+		delay := spread * time.Duration(standbyCount-len(standby)) / time.Duration(max(standbyCount, f.broadcastWriteRate))
 		if delay == 0 || timing.Sleep(f.sessionContext, delay) {
 			f.spreadWrites(standby, max(spread-delay, broadcastInterval), isIsolated && spread > standbySpread)
 		}
 	}()
+}
+
+// getWriteDuration returns the time of writeCount writes at the relay's rate, within the given bounds.
+func (f *Frontend) getWriteDuration(writeCount int, minDuration, maxDuration time.Duration) time.Duration {
+	return min(max(minDuration, time.Duration(writeCount)*time.Second/time.Duration(f.broadcastWriteRate)), maxDuration)
 }
 
 // spreadWrites flushes the outboxes of clients no later than an even rate within maxDuration would. A late step does not delay the later ones.

@@ -29,7 +29,8 @@ func (c *noticeConn) Write(data []byte) error {
 }
 
 func newBroadcastFrontend(t *testing.T, standbyCount int, getHead func() uint64) (*Frontend, []noticeConn) {
-	f, limit := &Frontend{clients: newClientTable(nil, nil), sessionContext: t.Context(), getHead: getHead}, outbox.NewLimit(budget.NewAccount(budget.OutboxSize), nil)
+	f := &Frontend{clients: newClientTable(nil, nil), sessionContext: t.Context(), getHead: getHead, broadcastWriteRate: writeRatePerCore}
+	limit := outbox.NewLimit(budget.NewAccount(budget.OutboxSize), nil)
 	conns := make([]noticeConn, standbyCount)
 	for index := range conns {
 		f.clients.add(&client{outbox: outbox.New(&conns[index], limit)})
@@ -96,5 +97,35 @@ func TestWritesToStandbysLeadBetweenBlocksAndYieldOnlyThatLead(t *testing.T) {
 			}
 		}
 		time.Sleep(time.Minute)
+	})
+}
+
+func TestRelayWithFourCoresNotifiesSubscribersAtOnceAndStandbysAfterTheirLead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const subscriberCount, standbyCount = 780, 8600
+		f, standbys := newBroadcastFrontend(t, standbyCount, func() uint64 { return 1 }) // That block is never delivered.
+		f.broadcastWriteRate *= 4
+		subscribers, start := make([]noticeConn, subscriberCount), time.Now()
+		for index := range subscribers {
+			c := &client{outbox: outbox.New(&subscribers[index], outbox.NewLimit(budget.NewAccount(budget.OutboxSize), nil))}
+			f.clients.add(c)
+			f.clients.requestTimes[c] = start
+		}
+		f.Broadcast(&lightproto.FraudNotice{Height: 2, ProofSize: 1})
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		requireNotices := func(conns []noticeConn, minDelay, maxDelay time.Duration) {
+			t.Helper()
+			for _, conn := range conns {
+				if len(conn.noticeTimes) != 1 {
+					t.Fatalf("%d notices on one connection, expected 1", len(conn.noticeTimes))
+				}
+				if delay := conn.noticeTimes[0].Sub(start); delay < minDelay || delay > maxDelay {
+					t.Fatalf("notice after %v, expected %v to %v", delay, minDelay, maxDelay)
+				}
+			}
+		}
+		requireNotices(subscribers, 0, 100*time.Millisecond)
+		requireNotices(standbys, subscriberSpread, 1600*time.Millisecond)
 	})
 }

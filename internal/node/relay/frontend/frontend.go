@@ -5,6 +5,7 @@ package frontend
 import (
 	"context"
 	"net"
+	goruntime "runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,6 +52,8 @@ type Frontend struct {
 	gapQueries  missingHeightsQueries
 	outboxLimit *outbox.Limit
 	broadcastAt atomic.Pointer[time.Time] // Of the last evidence.
+	// broadcastWriteRate is in writes per second.
+	broadcastWriteRate int
 
 	isReady                       atomic.Bool
 	oldestHeight, deliveredHeight atomic.Uint64
@@ -67,7 +70,7 @@ func New(runtime *service.Runtime, replica *dispersal.Replica, records *catalog.
 		clients: newClientTable(handlers.Subscribe, runtime.CountDrop), monitors: newMonitorTable(len(runtime.Network.Relays)),
 		outboxLimit: outbox.NewLimit(runtime.Budgets.Get(budget.Outboxes), func() { runtime.CountDrop("client_not_reading") }),
 	}
-	f.outboxLimit.Pacer = runtime.GetPacer()
+	f.outboxLimit.Pacer, f.broadcastWriteRate = runtime.GetPacer(), writeRatePerCore*goruntime.GOMAXPROCS(0)
 	f.sessionContext, f.endSessions = context.WithCancel(context.Background())
 	f.clients.registerMetrics(runtime.Metrics)
 	return f
