@@ -135,7 +135,7 @@ func New(network *roster.Network, role roster.Role, records *ledger.Ledger, wasC
 // selectBudget returns nil for a block that needs no tokens.
 func (l *Limiter) selectBudget(blockHeader header.Header) *blockBudget {
 	hash, height := blockHeader.Hash(), blockHeader.Height
-	if record, _ := l.ledger.Get(hash); record.Flags().Has(l.exemptFlag|ledger.FlagVerified) || l.allowance.isExempt(hash) || l.wasCertified(hash) {
+	if record, _ := l.ledger.Get(hash); record.Flags().Has(l.exemptFlag|ledger.FlagVerified) || l.IsOffered(hash) {
 		return nil
 	}
 	isOther := func(summary ledger.Summary) bool { return summary.Hash != hash }

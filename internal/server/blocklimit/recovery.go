@@ -40,6 +40,11 @@ func (a *recoveryAllowance) isExempt(hash header.Hash) bool {
 	return a.exempted[hash]
 }
 
+// IsOffered reports whether a light node has returned the certificate of hash, or ExemptRecoveredBlock has exempted its block.
+func (l *Limiter) IsOffered(hash header.Hash) bool {
+	return l.allowance.isExempt(hash) || l.wasCertified(hash)
+}
+
 // ExemptRecoveredBlock lets the block of an offered header pass the rate limits, while the allowance of this run lasts.
 func (l *Limiter) ExemptRecoveredBlock(blockHeader header.Header) {
 	a, hash, blockLength := l.allowance, blockHeader.Hash(), int64(blockHeader.Commitment.BlockLength)

@@ -42,12 +42,12 @@ func (t *Table) UpdateCredit() {
 	}
 }
 
-// hasCredit counts the certified blocks that only this node's speed delays. A stalled block may never arrive.
+// hasCredit counts the certified blocks that only this node's speed delays. A stalled block may never arrive, and a recovered one delays no other.
 // Half of the window is enough work to last until the rows of the next block arrive.
 func (t *Table) hasCredit() bool {
 	downloads := slices.DeleteFunc(t.listDownloads(), func(d *Download) bool {
 		p := d.getProgress()
-		return p.isPulling() || p.state == stateQueued || d.origin != originRecord
+		return p.isPulling() || p.state == stateQueued || d.origin != originRecord || d.isRepublished.Load()
 	})
 	backlogBytes := int(t.credit.unsampledBytes.Load())
 	for _, d := range downloads {

@@ -115,11 +115,24 @@ func (p *decoderPool) getActivity(waiting *Download, start, now time.Time) activ
 		result.lastBlocked = now
 	}
 	for _, d := range slices.Concat(p.holders, p.finished) {
-		if lastRow := d.getProgress().lastBroadcast; lastRow.After(start) && d.header.Height <= waiting.header.Height {
+		if lastRow := d.getLastRowAhead(waiting); lastRow.After(start) {
 			result.lastLowerRow = selectLaterTime(result.lastLowerRow, lastRow)
 		}
 	}
 	return result
+}
+
+// getLastRowAhead returns the time of d's latest new row if forwarders send it before those of waiting, or else zero.
+// They send the producer's blocks first, and then the recovered ones, each in the order of their heights.
+func (d *Download) getLastRowAhead(waiting *Download) time.Time {
+	p, isLower := d.getProgress(), d.header.Height <= waiting.header.Height
+	switch isRecovered, isWaitingRecovered := d.isRepublished.Load(), waiting.isRepublished.Load(); {
+	case isWaitingRecovered && isRecovered && isLower:
+		return p.lastPush
+	case isLower || isWaitingRecovered && !isRecovered:
+		return p.lastBroadcast
+	}
+	return time.Time{}
 }
 
 // listExpired returns the idle holders beyond MaxIdleBytes. A mis-encoded block stays

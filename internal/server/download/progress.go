@@ -81,7 +81,6 @@ type progress struct {
 	lastBroadcast  time.Time // latest new row of the first broadcast
 	guaranteedTime time.Time // when rowCount reached guaranteedRowCount
 	decodeBackoff  time.Time // no decode starts earlier
-	republishedAt  time.Time // when a broadcast began after stateUnavailable
 	// firstAssigned and firstForwarded are the arrivals of the first rows of these deliveries.
 	firstAssigned, firstForwarded time.Time
 
@@ -184,7 +183,7 @@ func (p *progress) restartIfUnavailable(next state, now time.Time) {
 		return
 	}
 	if p.state, p.start, p.lastData = next, now, now; next == stateReceiving {
-		p.rounds, p.republishedAt = pullRounds{}, now
+		p.rounds = pullRounds{}
 	} else {
 		p.rounds.first = now
 	}

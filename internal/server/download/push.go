@@ -41,14 +41,15 @@ func (d *Download) addPushedRows(from roster.NodeID, message dispersalproto.Bloc
 		return err
 	}
 	d.withLock(func(p *progress) { p.restartIfUnavailable(stateReceiving, time.Now()) })
-	source := deliveryForwarded
-	if message.Flags&dispersalproto.RowsAssigned != 0 && d.table.Runtime.Self.Role == roster.RoleStorage {
-		source = deliveryAssigned
-		d.forwardRows(from, message.BlockPrefix, rows, encodedRows)
-	}
+	source, isAssigned := deliveryForwarded, message.Flags&dispersalproto.RowsAssigned != 0 && d.table.Runtime.Self.Role == roster.RoleStorage
 	if message.Flags&dispersalproto.RowsRepair != 0 {
 		source = deliveryRepair
 		d.markIfRepublished()
+	} else if isAssigned {
+		source = deliveryAssigned
+	}
+	if isAssigned {
+		d.forwardRows(from, message.BlockPrefix, rows, encodedRows)
 	}
 	d.addPaddingRows(message.PaddingProof, source)
 	for _, row := range rows {
@@ -75,7 +76,7 @@ func (d *Download) forwardRows(from roster.NodeID, prefix dispersalproto.BlockPr
 		}
 	}
 	prefix.Flags &= dispersalproto.RowsRepair
-	d.table.forwarder.Add(forwarding.Batch{Prefix: prefix, Rows: forwarded, Announcement: announcement, BlockTime: selectLaterTime(d.creationTime, d.getProgress().republishedAt)})
+	d.table.forwarder.Add(forwarding.Batch{Prefix: prefix, Rows: forwarded, Announcement: announcement, BlockTime: d.creationTime, IsRecovered: d.isRepublished.Load()})
 }
 
 // reserveForwarding reports whether this node should forward a verified row.

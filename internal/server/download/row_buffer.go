@@ -9,7 +9,8 @@ import (
 
 // The producer's blocks arrive in one order on every link, so a link may wait for a decoder. Recovered blocks have no such order
 // and no window: the rows that the decoders lack may be behind the waiting ones. While such a block is involved,
-// rows wait in a rowBuffer instead, as long as the budget of saved rows lasts. See journal/forwarding.md.
+// rows wait in a rowBuffer instead, within the budget of saved rows. A third of that is reserved for the producer's blocks, and
+// a recovered row that finds no room is dropped, so no recovery delays a new block. See journal/recovery-beside-new-blocks.md.
 
 // rowBuffer holds verified rows until their download has a decoder. Download.mutex guards it.
 type rowBuffer struct {
@@ -23,9 +24,10 @@ type bufferedRow struct {
 	source delivery
 }
 
-// markIfRepublished follows repair rows. The producer sends none for a certified block.
+// markIfRepublished precedes repair rows. The producer sends none for a certified block.
+// After the loss of every ledger, only the offers of light nodes show that a block was certified.
 func (d *Download) markIfRepublished() {
-	if record, _ := d.table.Ledger.Get(d.hash); record.Certificate != nil {
+	if record, _ := d.table.Ledger.Get(d.hash); record.Certificate != nil || d.table.Limiter.IsOffered(d.hash) {
 		d.isRepublished.Store(true)
 	}
 }
@@ -47,6 +49,10 @@ func (d *Download) bufferRow(row square.HalfRow, source delivery) bool {
 	defer d.mutex.Unlock()
 	b := &d.buffer
 	if b.indices.Has(row.Row) || len(b.rows) >= d.geometry.K {
+		return true
+	}
+	if account := d.table.savedRowBytes; d.isRepublished.Load() && len(b.rows) > 0 && account.GetUsedSize() > account.GetLimit()/3*2 {
+		d.table.Runtime.CountDrop("row_buffer_full")
 		return true
 	}
 	if !d.table.savedRowBytes.TryAcquire(d.geometry.EncodedHalfRowSize()) {

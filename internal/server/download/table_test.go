@@ -200,6 +200,52 @@ func TestRecoveredBlocksInDifferingOrdersBlockNeitherEachOtherNorANewBlock(t *te
 	})
 }
 
+// startOffered starts the downloads of heights 1 to lastHeight, whose certificates only light nodes have.
+func (f *fixture) startOffered(lastHeight uint64, extended *square.Square) {
+	for height := uint64(1); height <= lastHeight; height++ {
+		offered := header.Header{Height: height, Commitment: extended.Commitment()}
+		f.Limiter.ExemptRecoveredBlock(offered)
+		f.startRecord(ledger.Record{Header: offered})
+	}
+}
+
+func TestOfferedBlocksBeyondAllBuffersDoNotBlockANewBlock(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const newHeight = 12
+		largest := f.extendBlock(square.MaxBlockLength)
+		f.startOffered(newHeight-1, largest)
+		for height := uint64(1); height < newHeight; height++ {
+			for linkIndex := 1; linkIndex < linkCount; linkIndex++ {
+				f.sendFlaggedShare(linkIndex, height, largest, dispersalproto.RowsRepair)
+			}
+			synctest.Wait()
+		}
+		for linkIndex := range linkCount {
+			f.sendShare(linkIndex, newHeight, largest)
+		}
+		time.Sleep(pollInterval)
+		if f.requireVerified(newHeight); servicetest.CountDrops(t, f.Runtime, "row_buffer_full") == 0 {
+			t.Error("no recovered row was dropped, expected the buffers to be full")
+		}
+	})
+}
+
+func TestRecoveredBlockDoesNotStallWhileNewBlocksOvertakeIt(t *testing.T) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		extended := f.extendBlock(1 << 20)
+		f.startOffered(1, extended)
+		f.sendFlaggedShare(0, 1, extended, dispersalproto.RowsRepair)
+		for height := uint64(2); height < 40; height++ {
+			time.Sleep(50 * time.Millisecond)
+			for linkIndex := range linkCount {
+				f.sendShare(linkIndex, height, extended)
+			}
+			f.requireVerified(height)
+		}
+		f.requireNoRepair()
+	})
+}
+
 func TestLowerHeightDoesNotWaitForBlocksThatAreQueuedBehindIt(t *testing.T) {
 	runFixture(t, func(_ *testing.T, f *fixture) {
 		largest := f.extendBlock(square.MaxBlockLength)

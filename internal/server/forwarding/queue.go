@@ -4,6 +4,7 @@
 package forwarding
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -34,8 +35,23 @@ type Batch struct {
 	Rows [][]byte
 	// Announcement, unless nil, is the payload of a KindRecord that precedes the rows.
 	Announcement []byte
-	// BlockTime is when this node learned of the block. It orders the batches.
+	// BlockTime is when this node learned of the block. It orders the batches of the producer's blocks.
 	BlockTime time.Time
+	// IsRecovered puts the batch behind all of those. Recovered blocks are sent in the order of their heights.
+	IsRecovered bool
+}
+
+// compareOrder is negative if b is sent before other, and 0 for batches of one block.
+func (b *Batch) compareOrder(other *Batch) int {
+	switch {
+	case b.IsRecovered && other.IsRecovered:
+		return cmp.Compare(b.Prefix.Header.Height, other.Prefix.Header.Height)
+	case b.IsRecovered:
+		return 1
+	case other.IsRecovered:
+		return -1
+	}
+	return b.BlockTime.Compare(other.BlockTime)
 }
 
 // queuedBatch is a Batch with the servers that have yet to get it, in random order.
@@ -61,7 +77,7 @@ type Queue struct {
 	relayFraction float64
 
 	mutex       sync.Mutex
-	batches     []*queuedBatch // by BlockTime
+	batches     []*queuedBatch // by compareOrder
 	storedBytes int
 	window      window
 	// relayCredit is the number of messages to relays that are due.
@@ -93,7 +109,7 @@ func (q *Queue) Add(batch Batch) {
 		return
 	}
 	q.update(func(time.Time) {
-		index := slices.IndexFunc(q.batches, func(other *queuedBatch) bool { return other.BlockTime.After(batch.BlockTime) })
+		index := slices.IndexFunc(q.batches, func(other *queuedBatch) bool { return batch.compareOrder(&other.Batch) < 0 })
 		if index < 0 {
 			index = len(q.batches)
 		}
@@ -135,7 +151,7 @@ func (q *Queue) sendNextLocked(now time.Time) {
 		q.relayCredit--
 	}
 	index := max(0, slices.IndexFunc(q.batches, func(batch *queuedBatch) bool {
-		return batch.BlockTime.Equal(q.batches[0].BlockTime) && len(*batch.getRecipients(isRelayDue)) > 0
+		return batch.compareOrder(&q.batches[0].Batch) == 0 && len(*batch.getRecipients(isRelayDue)) > 0
 	}))
 	batch := q.batches[index]
 	recipients := batch.getRecipients(isRelayDue)

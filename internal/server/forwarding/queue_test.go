@@ -70,7 +70,8 @@ func (m *uplinkMesh) Send(to roster.NodeID, kind transport.Kind, _ transport.Pri
 type fixture struct {
 	*uplinkMesh
 	// addRows queues rowCount rows of a block that the node has known since blockTime.
-	addRows func(height uint64, blockTime time.Time, rowCount int)
+	addRows    func(height uint64, blockTime time.Time, rowCount int)
+	signHeader func(height uint64) header.Header
 }
 
 func runFixture(t *testing.T, rate float64, getDelay func(roster.NodeID) time.Duration, test func(*testing.T, fixture)) {
@@ -78,12 +79,15 @@ func runFixture(t *testing.T, rate float64, getDelay func(roster.NodeID) time.Du
 	synctest.Test(t, func(t *testing.T) {
 		mesh := &uplinkMesh{getDelay: getDelay, rate: rate, finishTimes: map[uint64]map[roster.Role]time.Time{}, rowCounts: map[roster.NodeID]int{}}
 		mesh.queue = NewQueue(&service.Runtime{Config: service.Config{Network: network}, Mesh: mesh}, peerset.New(mesh, network))
+		signHeader := func(height uint64) header.Header {
+			return header.Sign(network, keys[roster.NodeID{Role: roster.RoleProducer}], height, square.Commitment{BlockLength: square.MaxBlockLength})
+		}
 		test(t, fixture{mesh, func(height uint64, blockTime time.Time, rowCount int) {
-			signed := header.Sign(network, keys[roster.NodeID{Role: roster.RoleProducer}], height, square.Commitment{BlockLength: square.MaxBlockLength})
+			signed := signHeader(height)
 			for range rowCount {
 				mesh.queue.Add(Batch{Prefix: dispersalproto.BlockPrefix{Header: signed}, Rows: [][]byte{make([]byte, rowSize)}, BlockTime: blockTime})
 			}
-		}})
+		}, signHeader})
 	})
 }
 
@@ -170,6 +174,20 @@ func TestOlderBlockAndRelaysComeFirst(t *testing.T) {
 		older, newer := f.finishTimes[1], f.finishTimes[2]
 		if !older[roster.RoleRelay].Before(older[roster.RoleStorage]) || !older[roster.RoleStorage].Before(newer[roster.RoleRelay]) {
 			t.Errorf("height 1 finished at %v and height 2 at %v, expected that order, each with the relays first", older, newer)
+		}
+	})
+}
+
+func TestRecoveredBlocksFollowANewBlockInTheOrderOfTheirHeights(t *testing.T) {
+	runFixture(t, linkRate, func(roster.NodeID) time.Duration { return 0 }, func(t *testing.T, f fixture) {
+		for _, height := range []uint64{2, 2, 2, 1, 1} {
+			prefix := dispersalproto.BlockPrefix{Header: f.signHeader(height)}
+			f.queue.Add(Batch{Prefix: prefix, Rows: [][]byte{make([]byte, rowSize)}, BlockTime: time.Now().Add(-time.Minute), IsRecovered: true})
+		}
+		f.addRows(3, time.Now(), 2)
+		f.waitUntilSent(t, 7)
+		if times := f.finishTimes; !times[3][roster.RoleStorage].Before(times[1][roster.RoleRelay]) || !times[1][roster.RoleStorage].Before(times[2][roster.RoleRelay]) {
+			t.Errorf("the blocks finished at %v, expected the order 3, 1, 2", times)
 		}
 	})
 }

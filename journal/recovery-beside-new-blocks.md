@@ -1,0 +1,75 @@
+# A recovery beside new blocks
+
+## Problem
+
+At [the large load](large-load.md#what-stands-in-the-way), the first of 15 lost blocks was read after 18 s and the last after 31.9 s. Three new blocks took 15.6 s, and a fourth got no certificate.
+The suspects were the forwarders' order, the producer's window, and 1.6 million dials.
+
+## New blocks
+
+`TestWave` runs real replicas on emulated links, in simulated time and without CPU time. Two collectors publish each of 15 blocks of 32 MiB, and four new ones follow from 2 s on, one every 2 s.
+The links need 0.57 s per block at 1 Gbit/s, so 10.8 s for all.
+
+    cd experiments
+    go test ./forwarding -v -run Wave -storage 16 -relays 10 -block-mib 32 -lost 15 -steady 4
+
+| One run each; until the last server has it | The worst new block | The last recovered one | Evicted decoders | Pulled |
+|---|---|---|---|---|
+| Before | 28.0 s | 33.2 s | 5,752 | 9,034 MiB |
+| 1. An offered certificate marks a block as recovered | 3.4 s | 12.0 s | 0 | 50 MiB |
+| 2. And forwarders send new blocks first | 1.2 s | 11.8 s | 0 | 80 MiB |
+| The same with `-mbit 650 -storage 12 -relays 7` | 9.6 s | 20.3 s | 0 | 827 MiB |
+| 3. And overtaken blocks do not stall; a reserve for new rows | 1.8 s | 17.0 s | 1 | 125 MiB |
+
+1. **The earlier cure never ran after a total loss.** [Rows are buffered](forwarding.md#recovered-blocks) while a recovered block is involved, and a server recognized one by the certificate in its ledger.
+   That simulation had kept the ledgers. After their loss the certificate is only an offer, so links waited for decoders whose rows lay behind the waiting ones.
+2. **A new block waited behind the whole backlog,** because forwarders sent blocks in the order in which they arrived. Recovered blocks now come last, by height. The rate limits bound what can overtake them.
+3. **An overtaken block counted as stalled,** and was pulled. The rows that forwarders send ahead of it now postpone that, as those of lower heights do for a new block.
+   Recovered rows may fill two thirds of the buffers and are dropped beyond that, so they never hold up a link. They no longer count against a relay's credit, which would stop the producer.
+
+The producer's window was not involved.
+
+## The fixed part
+
+It was mostly timers, so a small devnet shows it: 24 storage nodes, 32 relays, 1,000 light nodes with 30% churn, 15 blocks of 128 KiB, and the round trips of the large load.
+One run each on 8 cores, with temporary log lines. Times are medians, in seconds from the first server's start.
+
+| | Before | 4. One survey before a fetch | 5. And an offer starts the job |
+|---|---|---|---|
+| Servers run | 0.2 | 0.3 | 0.7 |
+| They have the offers | 1.6 | 1.5 | 2.1 |
+| Storage nodes queue the blocks | 3.4 | 3.3 | 2.1 |
+| Relays are called | 3.8 | 3.8 | 2.7 |
+| Calls open; the last | 6.4; 7.3 | 4.4; 4.7 | 3.4; 3.9 |
+| Exits have the uploads; the last | 9.1; 10.9 | 6.6; 8.3 | 5.5; 7.0 |
+| Exits scatter | 12.8 | 10.1 | 8.9 |
+| Collectors have the block | 14.1 | 11.4 | 10.0 |
+| The last block is read | 16.3 | 13.9 | 12.2 |
+| Calls per entry | 2.9 | 1 | 1 |
+
+4. **A relay tried to fetch each block before it opened the call, two at a time.** The calls of a wave opened over 3 s, and an entry waits only 1 s for them.
+   So each light node was called three times, and sealed three sets of onions. A relay now asks all servers for their shards at once, for all blocks, and fetches only if the claims would suffice.
+   That is more evidence than before, when a fetch gave up after 32 servers. A false claim or a silent server costs the 3 s that every wave paid.
+5. **A storage node waited 2 s for a download to fail.** A timeout is [no evidence of loss](recovery-needs-evidence.md) anyway, and the collector and every relay check for themselves.
+   A round now waits up to 2 s for links to a quorum instead, because a node with few links would rank itself as a collector.
+
+What remains is 1.4 s until the first light nodes have reconnected, 1.8 s for offers and two checks on the way to them, and 3 s for uploads over three hops.
+The exits' hold takes 2 s from the last upload, and scattering and collecting 1.1 s. P5 needs the last two.
+
+## Dials
+
+They were a wrong guess. 130,000 light nodes, with the replaced ones, need 12 connections each: 1.56 million dials. A node uploads through its first connection, and the other eleven [yield when relays are slow](bugs/yield-after-a-total-loss.md).
+At 0.7 ms each they are 1.1 s of the 1,000 cores of wallets and relays. Postponing them regardless would let an entry conceal a fraud.
+
+## A recovered block looked like a reused height
+
+A light node that joined just before the loss holds no block, and starts above the old head. Its entry then announced recovered blocks below that height, while all relays reported a low head. That is
+the sign of [a restore that reuses heights](bugs/wallets-ignore-reused-heights.md), so the node left its entry and sampled the whole wave. It now remembers the blocks that its entry has called for.
+A node that subscribes between the end of a call and that block's certificate still does the extra work.
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| Collectors pace themselves by the blocks that arrive | With links at 65% of the assumed rate, the backlog stayed in the forwarders' queues, and the wave took 17.0 s against a limit of 16.6 s |
+| Fewer parity rows for a recovered block | It has no repair by a producer, so silent forwarders would cause pulls. The gain is at most a fifth |
