@@ -147,7 +147,12 @@ func (r *Replica) admitCertifiedOffer(offer admission.CertifiedOffer, source adm
 	} else {
 		r.peers.SendGossip(offer.Header.Hash(), dispersalproto.KindCertifiedOffers, payload)
 	}
-	return r.admitOffer(admission.Candidate{Record: ledger.Record{Header: offer.Header}, Origin: source, FromLightNode: true})
+	err := r.admitOffer(admission.Candidate{Record: ledger.Record{Header: offer.Header}, Origin: source, FromLightNode: true})
+	// No broadcast is expected, and a recovery checks for itself that the block is lost, so it need not wait for the download.
+	if record, found := r.ledger.Get(offer.Header.Hash()); found && !record.Verified && !record.Rejected {
+		r.reportUnavailable(record)
+	}
+	return err
 }
 
 // maintainCertifiedOffers forgets the offers that are certified again or pruned, and repeats some of the others for peers

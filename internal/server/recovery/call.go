@@ -215,7 +215,7 @@ func (p *Pool) checkCall(ctx context.Context, entry *call) {
 	earliestOpenTime := time.Now().Add(minCheckDuration)
 	err := errNotLost
 	if isBlockLost(ctx, p.runtime, p.replica, entry.block.HeaderHash) {
-		err = p.fetchBlock(ctx, entry)
+		err = p.fetchClaimedBlock(ctx, entry)
 	}
 	if err == nil && entry.class == classCertified {
 		p.callerLimits[entry.callerIndex].ReserveN(time.Now(), falseCallPenalty)
@@ -231,6 +231,17 @@ func (p *Pool) checkCall(ctx context.Context, entry *call) {
 	if !isMissing {
 		p.closeCall(entry)
 	}
+}
+
+// fetchClaimedBlock asks all servers at once whether a fetch can succeed. Fetches take turns and probe in several
+// rounds, so the calls of a wave would open one after another, and light nodes would upload for each part of it.
+func (p *Pool) fetchClaimedBlock(ctx context.Context, entry *call) error {
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	if hash := entry.block.HeaderHash; p.replica.UseSquare(hash, func(*square.Square) {}) || areShardsClaimed(ctx, p.runtime, hash) {
+		return p.fetchBlock(ctx, entry)
+	}
+	return retrieval.ErrUnavailable
 }
 
 func (p *Pool) fetchBlock(ctx context.Context, entry *call) error {

@@ -90,6 +90,23 @@ func TestHeaderOfVersion2IsRecoveredOnlyWithACertificate(t *testing.T) {
 	})
 }
 
+// Each part of a wave that is called by itself costs every light node a set of uploads.
+func TestCallsOfAWaveOpenTogetherAfterAFewRoundTrips(t *testing.T) {
+	storagetest.RunTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
+		const blockCount, roundTrip = 15, 240 * time.Millisecond
+		cluster.Hub.SetConditions(transporttest.Conditions{Delay: roundTrip / 2})
+		for height := range uint64(blockCount) {
+			cluster.OfferCertifiedHeader(cluster.NewBlock(height+1, 0))
+		}
+		time.Sleep(6 * roundTrip)
+		for relayIndex := range cluster.Relays {
+			if count := len(cluster.GetPool(relayIndex).GetOpenCalls()); count != blockCount {
+				t.Errorf("relay %d has %d open calls, expected %d", relayIndex, count, blockCount)
+			}
+		}
+	})
+}
+
 func TestSlowHoldersOfACertifiedBlockCauseNoCall(t *testing.T) {
 	storagetest.RunTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
 		block := cluster.CertifyBlock(1)

@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"errors"
+	"math"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -98,6 +99,33 @@ func hasLackingServers(ctx context.Context, runtime *service.Runtime, hash heade
 		}
 	}
 	return requiredCount == 0
+}
+
+// areShardsClaimed reports whether the servers that answer before ctx ends claim enough shards to decode the block of hash.
+// A busy server counts as claiming all.
+func areShardsClaimed(ctx context.Context, runtime *service.Runtime, hash header.Hash) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	defer cancel()
+	nodes := runtime.Network.ListNodes(roster.RoleStorage, roster.RoleRelay)
+	claims := make(chan uint32, len(nodes))
+	for _, node := range nodes {
+		requests.Go(func() {
+			heldShards, err := retrieval.RequestHeldShards(ctx, runtime.Mesh, node, hash)
+			if errors.Is(err, transport.ErrBusy) {
+				heldShards = math.MaxUint32
+			}
+			claims <- heldShards
+		})
+	}
+	var claimedShards uint32
+	for range nodes {
+		if claimedShards |= <-claims; bits.OnesCount32(claimedShards) >= square.RequiredShardCount {
+			return true
+		}
+	}
+	return false
 }
 
 func requestHolding(ctx context.Context, runtime *service.Runtime, node roster.NodeID, hash header.Hash) holding {

@@ -68,6 +68,7 @@ func NewRecoverer(runtime *service.Runtime, replica *dispersal.Replica) *Recover
 		Name: "dasnet_recovery_pending_blocks", Help: "Blocks that no server could supply and that are not yet recovered.",
 	}, func() float64 { return float64(r.countJobs()) })
 	runtime.Mesh.Handle(KindReport, reportSize, r.handleReport)
+	runtime.Mesh.OnLinkChange(func(roster.NodeID, bool) { r.wakeScheduler() })
 	runtime.Mux.HandleFunc("GET /v1/recoveries", r.serveStatusList)
 	runtime.Mux.HandleFunc("GET /v1/recoveries/{header_hash}", r.serveStatusDetail)
 	return r

@@ -22,6 +22,8 @@ const (
 
 	// Rounds that start within waveJoinDuration of each other reach light nodes in one call.
 	waveJoinDuration = time.Second
+	// A new job waits up to maxLinkDelay for links to a quorum. With few links, every starting node would rank itself as a collector.
+	maxLinkDelay = 2 * time.Second
 )
 
 // slotCounts bounds, by header class, the blocks in recovery at once. Nodes with
@@ -126,6 +128,9 @@ func findRunningWaves(due []*job, now time.Time) (isRunning [recoveredClassCount
 func (r *Recoverer) advanceJobs(ctx context.Context, attempts *sync.WaitGroup) {
 	now := time.Now()
 	selected, waiting := selectJobs(r.jobs, now)
+	if len(r.listReachable(r.runtime.Network.ListNodes(roster.RoleStorage))) < r.runtime.Network.Quorum() {
+		selected = slices.DeleteFunc(selected, func(entry *job) bool { return !entry.isInRound() && now.Sub(entry.startTime) < maxLinkDelay })
+	}
 	for _, entry := range waiting {
 		if entry.state == StateStandby {
 			entry.state = StateQueued
@@ -157,11 +162,13 @@ func (r *Recoverer) startRound(entry *job, now time.Time) {
 		return
 	}
 	r.exemptOfferedBlock(entry)
-	nodes := ranking.RankStorageNodes(len(r.runtime.Network.Storage), entry.hash, uint32(entry.failureCount))
-	entry.rankedNodes = slices.DeleteFunc(nodes, func(node roster.NodeID) bool {
-		return node != r.runtime.Self && !r.runtime.Mesh.IsConnected(node)
-	})
+	entry.rankedNodes = r.listReachable(ranking.RankStorageNodes(len(r.runtime.Network.Storage), entry.hash, uint32(entry.failureCount)))
 	entry.state, entry.roundStartTime, entry.failedNodes = StateStandby, now, nil
+}
+
+// listReachable filters nodes in place, and keeps this node.
+func (r *Recoverer) listReachable(nodes []roster.NodeID) []roster.NodeID {
+	return slices.DeleteFunc(nodes, func(node roster.NodeID) bool { return node != r.runtime.Self && !r.runtime.Mesh.IsConnected(node) })
 }
 
 // getQueueDelay returns the time that the dispersal of the lower blocks of entry's wave, and of earlier waves, takes.
