@@ -71,5 +71,5 @@ A node that subscribes between the end of a call and that block's certificate st
 
 | Option | Why not |
 |---|---|
-| Collectors pace themselves by the blocks that arrive | With links at 65% of the assumed rate, the backlog stayed in the forwarders' queues, and the wave took 17.0 s against a limit of 16.6 s |
+| Collectors pace themselves by the blocks that arrive | With links at 65% of the assumed rate, the backlog stayed in the forwarders' queues, and the wave took 17.0 s against a limit of about 16.5 s |
 | Fewer parity rows for a recovered block | It has no repair by a producer, so silent forwarders would cause pulls. The gain is at most a fifth |

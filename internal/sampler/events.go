@@ -83,6 +83,7 @@ func (s *Sampler) handleMessage(c *connections.Connection, message lightproto.Me
 	case *lightproto.RecoveryCall:
 		s.connections.RecordRecovery()
 		s.circuits.PostponeRenewals(step.RepairDelay) // Spare keys cost the relays over twice as much as the uploads.
+		s.backlog.RecordLostBlocks(c, typed.Blocks)
 		s.uploader.HandleCall(c, typed)
 	case *lightproto.FraudNotice, *lightproto.FraudPart, *lightproto.Rejection:
 		hasRejected, isNewNotice, err := s.fraud.HandleMessage(c, message)
@@ -139,7 +140,7 @@ func (s *Sampler) handleAnnouncement(c *connections.Connection, announcement *li
 	s.circuits.RecordAnnouncement(c)
 	height, suggestsRollback := announcement.Header.Height, false
 	if len(announcement.Certificate) > 0 {
-		suggestsRollback, c.Head = s.backlog.SuggestsRollback(c, height), max(c.Head, height)
+		suggestsRollback, c.Head = s.backlog.SuggestsRollback(c, announcement.Header), max(c.Head, height)
 	}
 	err := s.blocks.HandleAnnouncement(announcement, suggestsRollback)
 	if err == nil && suggestsRollback {

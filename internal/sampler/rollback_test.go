@@ -48,6 +48,21 @@ func TestEntryAloneCannotLowerTheFirstHeight(t *testing.T) {
 	s.requireProgress(23, 22, 0)
 }
 
+func TestRecoveredBlockBelowTheFirstHeightIsNoRollback(t *testing.T) {
+	s := newExpiredSimulation(t)
+	s.restoreServers(2)
+	s.advanceClock(10 * time.Second)
+	entryIndex, recovered := s.getEntryIndex(), s.newBlock(3)
+	s.callForBlocks(recovered)
+	s.published = append(s.published, recovered)
+	s.deliverMessage(entryIndex, &recovered.Announcement)
+	s.advanceClock(5 * time.Second)
+	if s.requireProgress(23, 22, 0); s.getEntryIndex() != entryIndex {
+		t.Errorf("the entry is relay %d, expected %d as before", s.getEntryIndex(), entryIndex)
+	}
+	s.requireStatus(s.publishBlocks(1)[0], StatusAvailable) // No call has listed it.
+}
+
 // restoreServers disconnects the node, and keeps only the first blockCount blocks.
 func (s *simulation) restoreServers(blockCount int) {
 	s.published = s.published[:blockCount]

@@ -128,10 +128,24 @@ type rollbackSuspicion struct {
 	announcedAt          time.Time
 }
 
-// SuggestsRollback reports whether a certified height from c calls for SuspectRollback. It must precede the update of c.Head.
-func (t *Tracker) SuggestsRollback(c *connections.Connection, height uint64) bool {
+// maxLostHashCount exceeds the calls that a relay holds.
+const maxLostHashCount = 192
+
+// RecordLostBlocks follows a recovery call. The blocks of the call keep their heights when they are certified again.
+// Only the entry's calls count, because a standby could otherwise conceal a rollback.
+func (t *Tracker) RecordLostBlocks(c *connections.Connection, blocks onion.CalledBlocks) {
+	for _, b := range blocks {
+		if lost := t.entry.lostHashes; c == t.connections.Entry() && b.Height < t.firstHeight && !t.hasFollowedAvailableBlock() && !slices.Contains(lost, b.HeaderHash) {
+			t.entry.lostHashes = append(lost[max(0, len(lost)+1-maxLostHashCount):], b.HeaderHash)
+		}
+	}
+}
+
+// SuggestsRollback reports whether a certified header from c calls for SuspectRollback. It must precede the update of c.Head.
+func (t *Tracker) SuggestsRollback(c *connections.Connection, certified header.Header) bool {
 	isFromEntry := c == t.connections.Entry() && t.connections.HasEntry()
-	return isFromEntry && !t.isOnDemand && t.entry.rollback.height == 0 && c.Head < height && height < t.firstHeight && !t.hasFollowedAvailableBlock()
+	return isFromEntry && !t.isOnDemand && t.entry.rollback.height == 0 && c.Head < certified.Height && certified.Height < t.firstHeight &&
+		!t.hasFollowedAvailableBlock() && !slices.Contains(t.entry.lostHashes, certified.Hash())
 }
 
 func (t *Tracker) hasFollowedAvailableBlock() bool {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/sampler/connections"
@@ -53,6 +54,8 @@ type Tracker struct {
 type entryState struct {
 	window
 	rollback rollbackSuspicion
+	// lostHashes holds the blocks of the entry's latest recovery calls.
+	lostHashes []header.Hash
 	// missedCount is the number of heights below the head that, by the entry's report, were certified since followedSince.
 	missedCount uint64
 	// hasUnconfirmedSkip is set from Skip until the entry is heard again. The head of a dead one is stale.
