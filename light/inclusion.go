@@ -23,6 +23,9 @@ var (
 	ErrGateway = errors.New("the read from the gateway failed")
 	// ErrInvalidCommitment marks an Alt-DA commitment that refers to no data, and that the rollup therefore ignores.
 	ErrInvalidCommitment = altda.ErrInvalid
+
+	errRangeRefused = errors.New("the gateway answered 400")
+	errInvalidProof = errors.New("the gateway's range proof is invalid")
 )
 
 // gatewayError is ErrGateway with the text of its cause.
@@ -146,24 +149,44 @@ func (n *Node) waitUntilAvailable(ctx context.Context, selected Range) (Verdict,
 
 // downloadRange runs only after the verdict, so the request's timing says nothing about the node's samples.
 func (n *Node) downloadRange(ctx context.Context, gateway *url.URL, available Verdict, selected Range) (Inclusion, error) {
-	target := gateway.JoinPath("v1", "blocks", strconv.FormatUint(selected.Height, 10), "range")
-	target.RawQuery = fmt.Sprintf("offset=%d&length=%d&header_hash=%s", selected.Offset, selected.Length, available.HeaderHash)
 	inclusion := Inclusion{Verdict: available, Offset: selected.Offset}
-	statusCode, body, err := n.dialer.Download(ctx, target, rangeproof.GetMaxEncodedSize(selected.Length))
-	if err != nil {
-		return inclusion, gatewayError{fmt.Errorf("download the range from the gateway: %w", cmp.Or(ctx.Err(), err))}
-	} else if statusCode != 200 { // The browser's build does not link net/http.
-		return inclusion, gatewayError{fmt.Errorf("the gateway answered %d: %.300q", statusCode, bytes.TrimSpace(body))}
-	}
-	proof, err := rangeproof.Decode(body)
-	if err == nil && (proof.Header.Hash() != available.HeaderHash || proof.Offset != selected.Offset || proof.Length != selected.Length) {
-		err = fmt.Errorf("it is for %d bytes at offset %d under header %s", proof.Length, proof.Offset, proof.Header.Hash())
-	}
-	if err == nil {
-		inclusion.Data, err = proof.VerifyData()
+	selected.HeaderHash = available.HeaderHash
+	proof, err := n.downloadProof(ctx, gateway, selected)
+	if errors.Is(err, errRangeRefused) {
+		// The node keeps no header after a verdict, and a refusal proves nothing. The proof of one byte has the block's length.
+		first, firstErr := n.downloadProof(ctx, gateway, Range{Height: selected.Height, HeaderHash: selected.HeaderHash, Length: 1})
+		if blockLength := first.Header.Commitment.BlockLength; firstErr == nil && selected.Length > blockLength-selected.Offset {
+			return inclusion, fmt.Errorf("range with offset %d and length %d is outside the block of %d bytes", selected.Offset, selected.Length, blockLength)
+		}
 	}
 	if err != nil {
-		return inclusion, gatewayError{fmt.Errorf("the gateway's range proof is invalid: %w", err)}
+		return inclusion, gatewayError{err}
+	}
+	if inclusion.Data, err = proof.VerifyData(); err != nil {
+		return inclusion, gatewayError{fmt.Errorf("%w: %w", errInvalidProof, err)}
 	}
 	return inclusion, nil
+}
+
+// downloadProof returns a proof for selected whose header is authenticated, and whose cells are not.
+func (n *Node) downloadProof(ctx context.Context, gateway *url.URL, selected Range) (rangeproof.Proof, error) {
+	target := gateway.JoinPath("v1", "blocks", strconv.FormatUint(selected.Height, 10), "range")
+	target.RawQuery = fmt.Sprintf("offset=%d&length=%d&header_hash=%s", selected.Offset, selected.Length, selected.HeaderHash)
+	statusCode, body, err := n.dialer.Download(ctx, target, rangeproof.GetMaxEncodedSize(selected.Length))
+	switch { // The browser's build does not link net/http.
+	case err != nil:
+		return rangeproof.Proof{}, fmt.Errorf("download the range from the gateway: %w", cmp.Or(ctx.Err(), err))
+	case statusCode == 400:
+		return rangeproof.Proof{}, fmt.Errorf("%w: %.300q", errRangeRefused, bytes.TrimSpace(body))
+	case statusCode != 200:
+		return rangeproof.Proof{}, fmt.Errorf("the gateway answered %d: %.300q", statusCode, bytes.TrimSpace(body))
+	}
+	proof, err := rangeproof.Decode(body)
+	if err == nil && (proof.Header.Hash() != selected.HeaderHash || proof.Offset != selected.Offset || proof.Length != selected.Length) {
+		err = fmt.Errorf("it is for %d bytes at offset %d under header %s", proof.Length, proof.Offset, proof.Header.Hash())
+	}
+	if err != nil {
+		return rangeproof.Proof{}, fmt.Errorf("%w: %w", errInvalidProof, err)
+	}
+	return proof, nil
 }

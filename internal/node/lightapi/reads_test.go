@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -24,12 +25,22 @@ func TestReadRoutesReturnOnlyVerifiedBytesOfAvailableBlocks(t *testing.T) {
 	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
 		const offset, length = 70, 200
 		block, listener := c.CertifyBlock(1), transporttest.NewListener()
-		cells, err := rangeproof.ProveWithRoots(block.Square.Geometry(), block.Square.RootList(), block.Square.Block(), offset, length)
-		if err != nil {
-			t.Fatal(err)
-		}
-		gateway := &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-			_, _ = writer.Write(rangeproof.Proof{Header: block.Header, Offset: offset, Length: length, Cells: cells}.Encode())
+		blockLength := block.Header.Commitment.BlockLength
+		// It proves the first byte, refuses offset 72 and the ranges beyond the end, and answers all others with one proof.
+		gateway := &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			proof := rangeproof.Proof{Header: block.Header, Offset: offset, Length: length}
+			switch requestedOffset, _ := strconv.Atoi(request.FormValue("offset")); {
+			case requestedOffset == 0:
+				proof.Offset, proof.Length = 0, 1
+			case requestedOffset == 72 || requestedOffset+length > blockLength:
+				http.Error(writer, "outside the block", http.StatusBadRequest)
+				return
+			}
+			var err error
+			if proof.Cells, err = rangeproof.ProveWithRoots(block.Square.Geometry(), block.Square.RootList(), block.Square.Block(), proof.Offset, proof.Length); err != nil {
+				t.Error(err)
+			}
+			_, _ = writer.Write(proof.Encode())
 		})}
 		go func() { _ = gateway.Serve(listener) }()
 		defer gateway.Close()
@@ -56,6 +67,8 @@ func TestReadRoutesReturnOnlyVerifiedBytesOfAvailableBlocks(t *testing.T) {
 		requireReply(fmt.Sprintf("/v1/commitments/0x%x", commitment[:len(commitment)-1]), 422, `"status":"unknown"`)
 		requireReply("/v1/commitments/0xzz", 400, "hexadecimal")
 		requireReply("/v1/ranges/1?offset=71&length=200", 502, "proof is invalid")
+		requireReply("/v1/ranges/1?offset=72&length=200", 502, "answered 400")
+		requireReply(fmt.Sprintf("/v1/ranges/1?offset=%d&length=200", blockLength-199), 400, fmt.Sprintf("outside the block of %d bytes", blockLength))
 		requireReply("/v1/ranges/1?offset=70&length=200&header_hash="+strings.Repeat("0", 64), 400, "header_hash is zero")
 		requireReply("/v1/ranges/1", 400, "length")
 		requireReply("/v1/ranges/1?length=0", 400, "is empty")
