@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -42,6 +43,8 @@ type Cluster struct {
 	StartProducer func(*service.Host) (transition.StartFunc, []service.Task, error)
 	// Configure, if set, edits the Config of each process that starts.
 	Configure func(*service.Config)
+	// HasLightListenAddress gives each relay that starts the address of its light URL as relay.Options.LightListenAddress.
+	HasLightListenAddress bool
 
 	t         *testing.T
 	directory string
@@ -180,7 +183,7 @@ func (c *Cluster) startProcess(member roster.Member) *Process {
 	}
 	host, err := service.NewHost(config, member.Role)
 	c.RequireNoError(err)
-	startRole, tasks, err := c.createRole(host)
+	startRole, tasks, err := c.createRole(host, member)
 	c.RequireNoError(err)
 	supervisor, err := transition.NewSupervisor(host, startRole)
 	c.RequireNoError(err)
@@ -200,14 +203,18 @@ func (c *Cluster) startProcess(member roster.Member) *Process {
 	}}
 }
 
-func (c *Cluster) createRole(host *service.Host) (transition.StartFunc, []service.Task, error) {
+func (c *Cluster) createRole(host *service.Host, member roster.Member) (transition.StartFunc, []service.Task, error) {
 	switch host.Role {
 	case roster.RoleStorage:
 		return func(runtime *service.Runtime) ([]service.Task, error) {
 			return storage.NewTasks(runtime, storage.Options{})
 		}, nil, nil
 	case roster.RoleRelay:
-		port, err := relay.NewPort(host, relay.Options{})
+		var options relay.Options
+		if c.HasLightListenAddress {
+			options.LightListenAddress = strings.TrimPrefix(member.LightURL, "ws://")
+		}
+		port, err := relay.NewPort(host, options)
 		if err != nil {
 			return nil, nil, err
 		}

@@ -64,7 +64,11 @@ func (r *Relay) Serve(ctx context.Context, options Options, serveClient func(lig
 // NewPort checks options, and that an address of the port is free.
 func NewPort(host *service.Host, options Options) (_ *Port, err error) {
 	p := &Port{host: host, options: options, opened: make(chan struct{})}
-	p.handler, p.open = frontend.NewPort(host.CountDrop, p.listLinks, p.acceptLink), sync.OnceFunc(func() { close(p.opened) })
+	p.open = sync.OnceFunc(func() { close(p.opened) })
+	p.handler = frontend.NewPort(lightlink.HandlerOptions{
+		CountDrop: host.CountDrop, ListLinks: p.listLinks, AcceptLink: p.acceptLink,
+		GetLatestEpoch: func() uint32 { return host.Chain.GetProgress().LatestEpoch },
+	})
 	if p.listen, err = frontend.PrepareListener(host, options); err != nil {
 		return nil, err
 	}
@@ -115,7 +119,7 @@ func (p *Port) bindAddresses(bound *service.AddressSet, chain *epoch.Chain, logg
 		lightURLs = append(lightURLs, member.LightURL)
 	}
 	if p.options.LightListenAddress != "" {
-		lightURLs = lightURLs[:min(len(lightURLs), 1)] // They all have that address.
+		lightURLs = []string{""} // Every URL has that address, also one in a link that light nodes have yet to offer.
 	}
 	return bound.Bind(lightURLs, func(lightURL string) (net.Listener, error) {
 		address, err := frontend.GetListenAddress(lightURL, p.options)
@@ -133,7 +137,7 @@ func (p *Port) Run(ctx context.Context) error {
 		var bound service.AddressSet
 		for opened := p.opened; ; {
 			chain, changed := p.host.Chain.Get()
-			// A relay that has left may never be ready again, but light nodes still learn the links from it.
+			// A relay that the latest known epoch does not list may never be ready, but it exchanges links with light nodes.
 			if opened == nil || p.host.FindKey(chain.Latest()) == nil {
 				listeners, err := p.bindAddresses(&bound, chain, p.host.Logger)
 				if err != nil {

@@ -76,6 +76,26 @@ func TestLightNodesRestoreTheLinksAndTheBlocksThatEveryServerLost(t *testing.T) 
 	})
 }
 
+func TestLightNodeRestoresTheLinksOfServersThatTheirFileDoesNotList(t *testing.T) {
+	runTest(t, time.Hour, func(t *testing.T, c *clustertest.Cluster, _ []clustertest.Block) {
+		c.HasLightListenAddress = true
+		c.WaitUntilReady(replaceEveryMember(c))
+		latest := replaceEveryMember(c)
+		c.CertifyBlocks(latest.FirstHeight, latest.FirstHeight)
+		node, err := light.Start(light.Config{Network: c.Chain.ExportRoot(), Dial: c.Dial})
+		c.RequireNoError(err)
+		defer node.Close()
+		c.WaitUntil("the light node is subscribed", func() bool { return node.GetStatus().Subscribed })
+
+		for _, network := range c.Chain.Networks() {
+			c.Erase(network.ListMembers()...)
+		}
+		c.Start(latest.ListMembers()...)
+		c.WaitUntilReady(latest)
+		requireReadable(t, c, c.CertifyBlocks(latest.FirstHeight+1, latest.FirstHeight+1)...)
+	})
+}
+
 func TestForgedOfferChangesNothing(t *testing.T) {
 	runTest(t, time.Hour, func(t *testing.T, c *clustertest.Cluster, _ []clustertest.Block) {
 		other := epochtest.New(t, 6, 6)

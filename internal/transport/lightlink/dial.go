@@ -192,7 +192,7 @@ func (d *Dialer) decodeRefusal(answer []byte) error {
 	case statusInvalidHello:
 		refusal = &MismatchError{Cause: errors.New("the relay has another link key than the network file")}
 	case statusNoEpoch:
-		refusal = &MismatchError{Cause: errors.New("the relay serves no epoch: it is retired, or not ready")}
+		refusal = &MismatchError{Cause: errors.New("the relay serves no epoch: it is retired, or not ready"), RelayEpoch: reader.ReadUint32()}
 	case statusBusy:
 		refusal = &BusyError{min(time.Duration(reader.ReadUint8())*time.Second, maxRetryDelay)}
 	case statusVersionMismatch:

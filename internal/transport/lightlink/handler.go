@@ -5,6 +5,7 @@ package lightlink
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"encoding/hex"
 	"net/http"
 	"slices"
@@ -35,6 +36,8 @@ type HandlerOptions struct {
 	ListLinks func(afterEpoch uint32) [][]byte
 	// AcceptLink, if set, verifies and adds an encoded link that a light node offers. It must not retain it.
 	AcceptLink func(encoded []byte) error
+	// GetLatestEpoch, if set, returns the latest known epoch. A Handler that serves none reports it, so that light nodes offer the later links.
+	GetLatestEpoch func() uint32
 }
 
 // maxOfferCount bounds the offered links that a Handler reads at once.
@@ -112,7 +115,11 @@ func (h *Handler) findEndpoint(digest roster.Digest) (found *endpoint, refusal [
 		}
 	}
 	if len(h.endpoints) == 0 {
-		return nil, []byte{statusNoEpoch}
+		var latestEpoch uint32
+		if h.options.GetLatestEpoch != nil {
+			latestEpoch = h.options.GetLatestEpoch()
+		}
+		return nil, binary.BigEndian.AppendUint32([]byte{statusNoEpoch}, latestEpoch)
 	}
 	return nil, h.endpoints[len(h.endpoints)-1].digest.Append([]byte{statusNetworkMismatch})
 }

@@ -37,7 +37,7 @@ const (
 	statusInvalidHello    = 2
 	statusVersionMismatch = 3 // The relay's version byte follows. Every later version must keep this answer.
 	statusBusy            = 4 // The retry delay in seconds (1 byte) follows.
-	statusNoEpoch         = 5
+	statusNoEpoch         = 5 // The latest epoch that the relay knows (4 bytes) follows.
 )
 
 // preamble is the cleartext start of a hello. The Noise prologue authenticates it.

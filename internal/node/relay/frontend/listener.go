@@ -124,12 +124,11 @@ func GetListenAddress(lightURL string, options Options) (string, error) {
 }
 
 // NewPort returns the handler of a process's port for light nodes, on which the Frontend of each epoch calls ServePort.
-// listLinks and acceptLink are those of lightlink.HandlerOptions.
-func NewPort(countDrop func(reason string), listLinks func(afterEpoch uint32) [][]byte, acceptLink func([]byte) error) *lightlink.Handler {
-	return lightlink.NewEmptyHandler(lightlink.HandlerOptions{
-		IdleTimeout: 3 * lightproto.KeepaliveInterval, CountDrop: countDrop, ListLinks: listLinks, AcceptLink: acceptLink, SendsGreeting: true,
-		WaitForTurn: newHandshakeQueue(goruntime.GOMAXPROCS(0)).waitForTurn,
-	})
+// It completes options with the limits of a relay.
+func NewPort(options lightlink.HandlerOptions) *lightlink.Handler {
+	options.IdleTimeout, options.SendsGreeting = 3*lightproto.KeepaliveInterval, true
+	options.WaitForTurn = newHandshakeQueue(goruntime.GOMAXPROCS(0)).waitForTurn
+	return lightlink.NewEmptyHandler(options)
 }
 
 func addEpoch(port *lightlink.Handler, runtime *service.Runtime, serveClient func(lightlink.Conn)) (removeEpoch func()) {
@@ -137,7 +136,7 @@ func addEpoch(port *lightlink.Handler, runtime *service.Runtime, serveClient fun
 }
 
 func serveClients(ctx context.Context, runtime *service.Runtime, listener net.Listener, serveClient func(lightlink.Conn)) error {
-	port := NewPort(runtime.CountDrop, nil, nil)
+	port := NewPort(lightlink.HandlerOptions{CountDrop: runtime.CountDrop})
 	addEpoch(port, runtime, serveClient)
 	return service.RunHTTPServer(ctx, runtime.NewServer(port), listener)
 }
