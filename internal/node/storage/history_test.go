@@ -146,6 +146,11 @@ func TestOldHeightsAreSkippedOnlyOnTheWordOfAQuorum(t *testing.T) {
 			t.Fatal("the node reports height 5 as absent on the word of two storage nodes and a relay")
 		}
 		cluster.StartHistoryServers(complete, holder)
+		time.Sleep(time.Minute)
+		if answersLookup(t.Context(), cluster, node, retrieval.KindGetHeight, encodeHeight(4)) {
+			t.Fatal("the node reports height 4 as absent on the word of three storage nodes and a relay")
+		}
+		cluster.StartHistoryServers(partial, cluster.Storage[2:4]...)
 		cluster.WaitUntil("the node has every height", func() bool { return cluster.SumMetric(unsyncedMetric, node) == 0 })
 		_, err := cluster.FindHeight(t.Context(), node, 5)
 		cluster.RequireNoError(err)
@@ -187,6 +192,25 @@ func TestServersThatLackAHeightDoNotConfirmItsAbsenceToEachOther(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestStorageNodesThatRestartTogetherPassAnOldUnusedHeightWithAThirdDown(t *testing.T) {
+	runHistoryTest(t, 6, []uint64{5, historyHead}, func(t *testing.T, cluster *storagetest.Cluster, history *storagetest.History) {
+		nodes, failed := slices.Concat(cluster.Storage[:4], cluster.Relays[:4]), slices.Concat(cluster.Storage[4:], cluster.Relays[4:])
+		cluster.StartHistoryServers(history, failed...)
+		cluster.StartNodes(nodes...)
+		time.Sleep(time.Minute)
+		restarted := cluster.Storage[:2]
+		cluster.StopNodes(slices.Concat(failed, restarted)...)
+		cluster.StartNodes(restarted...)
+		cluster.WaitUntilReady(restarted...)
+		time.Sleep(time.Minute)
+		for _, node := range restarted {
+			if count := cluster.SumMetric(unsyncedMetric, node); count != 0 || !answersLookup(t.Context(), cluster, node, retrieval.KindGetHeight, encodeHeight(6)) {
+				t.Errorf("%v has %d unsynced heights, or gives no answer for the unused height 6", node, count)
+			}
+		}
+	})
 }
 
 // Operators replace the next disks once the backlog is 0.

@@ -78,6 +78,7 @@ type SyncStatus interface {
 	IsCaughtUp() bool
 	GetUnsyncedHeight() uint64
 	CountUnsyncedHeights() uint64
+	GetConfirmedHeights() (first, last uint64)
 	GetPeerPrunedHeight() uint64
 	IsPrunedByPeers(height uint64) bool
 	GetNetworkPrunedHeight() uint64

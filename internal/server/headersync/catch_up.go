@@ -38,6 +38,8 @@ type catchUp struct {
 	isFinished, isCurrent atomic.Bool
 	// unsyncedHeight is valid once isFinished is set. See Syncer.GetUnsyncedHeight.
 	unsyncedHeight atomic.Uint64
+	// confirmedHeight is 0 until a relay is current. See Syncer.GetConfirmedHeights.
+	confirmedHeight atomic.Uint64
 
 	asked roster.NodeSet // owned by waitForTips
 	// tips maps each peer whose tip is merged to Inventory.IsCurrent.
@@ -55,11 +57,13 @@ func (s *Syncer) runCatchUp(syncedHead uint64) uint64 {
 	}
 	var head, unsyncedHeight uint64
 	if s.Runtime.Self.Role == roster.RoleStorage {
-		head, unsyncedHeight = c.becomeCurrent(syncedHead)
+		c.waitForStartQuorum()
+		head, unsyncedHeight = c.fillRecentHeights(syncedHead, pageConfirmed)
+		c.isCurrent.Store(c.ctx.Err() == nil)
 	} else {
 		c.waitForTips(func() error { return s.checkEitherRole(c.hasAnswered) })
 		head, unsyncedHeight = c.fillRecentHeights(syncedHead, pageFromSample)
-		defer s.Tasks.Go(func() { c.becomeCurrent(head) })
+		defer s.Tasks.Go(func() { c.confirmHeights(head) })
 	}
 	c.unsyncedHeight.Store(unsyncedHeight)
 	c.isFinished.Store(c.ctx.Err() == nil)
@@ -78,7 +82,7 @@ func (c *catchUp) fillRecentHeights(syncedHead uint64, mode pageMode) (head, uns
 
 func (c *catchUp) fillOldHeights(lastHeight, syncedHead uint64) {
 	startTime := time.Now()
-	fill := gapFill{syncedHead: syncedHead, mode: pageOld, onProgress: c.unsyncedHeight.Store}
+	fill := gapFill{syncedHead: syncedHead, mode: pageConfirmed, onProgress: c.unsyncedHeight.Store}
 	if c.syncer.fillGaps(c.ctx, lastHeight, fill); c.ctx.Err() == nil {
 		c.unsyncedHeight.Store(0)
 		c.syncer.Runtime.Logger.Info("caught up with the old headers", "duration", time.Since(startTime).Round(time.Millisecond))
@@ -95,6 +99,15 @@ func (s *Syncer) GetUnsyncedHeight() uint64 {
 		return c.unsyncedHeight.Load()
 	}
 	return math.MaxUint64
+}
+
+// GetConfirmedHeights returns the heights at which a relay lacks a header only if a start quorum has none either.
+// The range is empty unless IsCurrent holds, and its end follows the head by about TipInterval.
+func (s *Syncer) GetConfirmedHeights() (first, last uint64) {
+	if c := s.getFinishedCatchUp(); c != nil {
+		return c.unsyncedHeight.Load() + 1, c.confirmedHeight.Load()
+	}
+	return 1, 0
 }
 
 // CountUnsyncedHeights returns the number of retained heights up to GetUnsyncedHeight, or 0 unless IsCaughtUp.
@@ -123,9 +136,26 @@ func (s *Syncer) getFinishedCatchUp() *catchUp {
 	return nil
 }
 
-// becomeCurrent is fillRecentHeights from a start quorum. It gives the relays
-// RequestTimeout even if the storage nodes suffice, because they know the headers if every storage disk is old.
-func (c *catchUp) becomeCurrent(syncedHead uint64) (head, unsyncedHeight uint64) {
+// confirmHeights makes a relay current, whose recent heights at sampledHead are from a sample of its peers.
+// Until c.ctx ends, it then has a start quorum confirm each further height that it lacks.
+func (c *catchUp) confirmHeights(sampledHead uint64) {
+	s := c.syncer
+	c.waitForStartQuorum()
+	head := s.Ledger.Head()
+	s.fillGaps(c.ctx, head, gapFill{syncedHead: sampledHead, endHeight: sampledHead - min(sampledHead, RecentHeightCount), mode: pageConfirmed})
+	for c.isCurrent.Store(c.ctx.Err() == nil); c.ctx.Err() == nil; {
+		c.confirmedHeight.Store(head)
+		fill := gapFill{syncedHead: math.MaxUint64, endHeight: head, mode: pageConfirmed} // Only a gap causes a request.
+		timing.WaitForTick(c.ctx, TipInterval)
+		if head = s.Ledger.Head(); head > fill.endHeight {
+			s.fillGaps(c.ctx, head, fill)
+		}
+	}
+}
+
+// waitForStartQuorum merges the tips of a start quorum. It gives the relays RequestTimeout
+// even if the storage nodes suffice, because they know the headers if every storage disk is old.
+func (c *catchUp) waitForStartQuorum() {
 	network, start := c.syncer.Runtime.Network, time.Now()
 	c.waitForTips(func() error {
 		if err := c.syncer.checkStartQuorum(c.hasAnswered, c.isPeerCurrent); err != nil || time.Since(start) >= RequestTimeout {
@@ -133,9 +163,6 @@ func (c *catchUp) becomeCurrent(syncedHead uint64) (head, unsyncedHeight uint64)
 		}
 		return network.CheckCount(roster.RoleRelay, len(network.Relays)/2+1, c.hasAnswered)
 	})
-	head, unsyncedHeight = c.fillRecentHeights(syncedHead, pageRecent)
-	c.isCurrent.Store(c.ctx.Err() == nil)
-	return head, unsyncedHeight
 }
 
 // checkStartQuorum waits for no member that a link names as lost, once the epoch is closed. The server then

@@ -41,10 +41,9 @@ const (
 	pageFromSample pageMode = iota
 	// pagePeriodic is pageFromSample with requests that may be deferred.
 	pagePeriodic
-	// pageRecent and pageOld ask all remaining peers before they take a height as skipped, because a single one may have a
-	// disk that is not old. Those that answer must pass checkPageQuorum, because the members of the start quorum may have left since.
-	pageRecent
-	pageOld
+	// pageConfirmed asks all remaining peers before it takes a height as skipped, because a single one may have a disk that
+	// is not old. Those that answer must be a start quorum, because the members of the first one may have left since.
+	pageConfirmed
 )
 
 // getSyncFloor returns the highest height that anti-entropy skips. A fetched
@@ -106,6 +105,7 @@ func (s *Syncer) fillGaps(ctx context.Context, lastHeight uint64, fill gapFill) 
 	for nextHeight := lastHeight; lastHeight > max(fill.endHeight, s.getSyncFloor()) && ctx.Err() == nil; {
 		for len(results) == 0 || len(results) < maxPendingPageCount && nextHeight > max(fill.endHeight, s.getSyncFloor()) {
 			page, result := s.getPage(nextHeight), make(chan uint64, 1)
+			page.First = max(page.First, fill.endHeight+1)
 			results, nextHeight = append(results, result), page.First-1
 			pages.Go(func() { result <- s.fillPage(pagesContext, page, fill) })
 		}
@@ -168,17 +168,6 @@ func (s *Syncer) findGap(page dispersalproto.HeightRange, flags ledger.Flags) (g
 	return gap
 }
 
-// checkPageQuorum accepts the servers whose answers let a height count as skipped. A reader believes a quorum of storage nodes
-// that a block does not exist, so those need a start quorum. A relay skips an old height on less, and is therefore no evidence for one.
-func (s *Syncer) checkPageQuorum(mode pageMode, hasAnswered func(roster.NodeID) bool, current roster.NodeSet) error {
-	if mode == pageOld && s.Runtime.Self.Role == roster.RoleRelay {
-		return s.checkEitherRole(hasAnswered)
-	}
-	return s.checkStartQuorum(hasAnswered, func(node roster.NodeID) bool {
-		return current.Has(node) && (mode == pageRecent || node.Role == roster.RoleStorage)
-	})
-}
-
 // syncPage merges page from one peer after another, until two have answered and neither
 // a height of page nor the one below is missing. It returns the highest height below the page
 // at which one of them has a record, or 0. If too few answer, it returns page.Last after a delay.
@@ -220,7 +209,7 @@ func (s *Syncer) syncPage(ctx context.Context, page dispersalproto.HeightRange, 
 		}
 	}
 	requests.Wait()
-	if mode >= pageRecent && !isContiguous() {
+	if mode == pageConfirmed && !isContiguous() {
 		// A whole page from each of hundreds of peers would cost megabytes for every unused height.
 		gap := s.findGap(page, decidedFlags)
 		if !hasPrevious() || gap.Last == 0 {
@@ -235,7 +224,7 @@ func (s *Syncer) syncPage(ctx context.Context, page dispersalproto.HeightRange, 
 	switch {
 	case len(answered) == 0:
 		timing.Sleep(ctx, syncRetryInterval)
-	case mode >= pageRecent && !isContiguous() && s.checkPageQuorum(mode, hasAnswered, current) != nil:
+	case mode == pageConfirmed && !isContiguous() && s.checkStartQuorum(hasAnswered, current.Has) != nil:
 		timing.Sleep(ctx, PageInterval)
 	default:
 		return previousHeight

@@ -140,14 +140,14 @@ func (f *Frontend) Dismiss(share float64) { f.clients.dismiss(share) }
 // CountConnections returns the number of connected light nodes.
 func (f *Frontend) CountConnections() int { return len(f.clients.listOutboxes()) }
 
-// getKnownHeights returns the heights whose records are complete. A relay that is
-// catching up may lack any record, and one that fills a gap lacks the oldest ones.
+// getKnownHeights returns the heights that the relay may call unused. A light node believes one honest relay, so they are confirmed ones.
 func (f *Frontend) getKnownHeights() onion.HeightRange {
-	unsyncedHeight := f.replica.GetUnsyncedHeight()
-	if !f.isReady.Load() || unsyncedHeight >= f.getHead() {
+	first, last := f.replica.GetConfirmedHeights()
+	first, last = max(first, f.oldestHeight.Load()), min(last, f.getHead())
+	if !f.isReady.Load() || first > last {
 		return onion.HeightRange{}
 	}
-	return onion.HeightRange{First: max(f.oldestHeight.Load(), unsyncedHeight+1), Last: f.getHead()}
+	return onion.HeightRange{First: first, Last: last}
 }
 
 func (f *Frontend) answerPoll(c *client, clientHead uint64) {
