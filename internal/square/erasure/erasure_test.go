@@ -81,3 +81,21 @@ func checkRepair(t *testing.T, kernels kernelSet, repair func(*Pattern, Codeword
 		}
 	}
 }
+
+func TestLibraryWorkBuffersFitTheElements(t *testing.T) {
+	const bufferCount, requestedSize, elementSize = 2 * maxGF8K, 32 << 10, 128
+	allocator := workAllocator{elementSize: elementSize}
+	buffers := allocator.Get(bufferCount, requestedSize)
+	defer allocator.Put(buffers)
+	if size, limit := len(allocator.buffer.Bytes), 2*(bufferCount*elementSize+requestedSize); size > limit {
+		t.Errorf("allocated %d bytes, expected at most %d", size, limit)
+	}
+	for index, buffer := range buffers {
+		copy(buffer, bytes.Repeat([]byte{byte(index)}, elementSize))
+	}
+	for index, buffer := range buffers {
+		if len(buffer) != requestedSize || bytes.Count(buffer[:elementSize], []byte{byte(index)}) != elementSize {
+			t.Errorf("buffer %d has %d bytes, expected %d, or overlaps another within elementSize", index, len(buffer), requestedSize)
+		}
+	}
+}

@@ -14,22 +14,56 @@ import (
 type libraryCodec struct {
 	reedsolomon.Encoder
 	shards [][]byte
+	work   workAllocator
+}
+
+// workAllocator implements reedsolomon.WorkAllocator for one call at a time.
+//
+// Over GF(2^8) the library requests 2k buffers of 32 KiB, but accesses only the first elementSize bytes of each.
+// They overlap beyond that, so a row takes 64 KiB instead of 8 MiB. See journal/mass-arrival.md.
+type workAllocator struct {
+	elementSize int
+	buffer      *bufferpool.Buffer
+	elements    [][]byte
+}
+
+func (a *workAllocator) Get(count, size int) [][]byte {
+	stride := min(a.elementSize, size)
+	a.buffer, a.elements = bufferpool.Get((count-1)*stride+size), a.elements[:0]
+	for index := range count {
+		a.elements = append(a.elements, a.buffer.Bytes[index*stride:][:size:size])
+	}
+	return a.elements
+}
+
+func (a *workAllocator) Put([][]byte) {
+	clear(a.elements)
+	a.buffer.Release()
+	a.buffer = nil
 }
 
 // libraryCodecPools is indexed by the bit length of k.
 var libraryCodecPools [16]sync.Pool
 
-func getLibraryCodec(k int) *libraryCodec {
-	if codec, ok := libraryCodecPools[bits.Len(uint(k))].Get().(*libraryCodec); ok {
-		return codec
+func getLibraryCodec(k, elementSize int) *libraryCodec {
+	codec, isRecycled := libraryCodecPools[bits.Len(uint(k))].Get().(*libraryCodec)
+	if !isRecycled {
+		codec = newLibraryCodec(k)
 	}
+	codec.work.elementSize = elementSize
+	return codec
+}
+
+func newLibraryCodec(k int) *libraryCodec {
 	option := reedsolomon.WithLeopardGF(true)
 	if k > maxGF8K {
 		option = reedsolomon.WithLeopardGF16(true)
 	}
-	encoder, err := reedsolomon.New(k, k, option)
+	codec := &libraryCodec{shards: make([][]byte, 2*k)}
+	encoder, err := reedsolomon.New(k, k, option, reedsolomon.WithWorkAllocator(&codec.work))
 	assertSuccess(err)
-	return &libraryCodec{Encoder: encoder, shards: make([][]byte, 2*k)}
+	codec.Encoder = encoder
+	return codec
 }
 
 func (c *libraryCodec) release() {
@@ -46,7 +80,7 @@ func assertSuccess(err error) {
 }
 
 func encodeWithLibrary(k int, parity, data []byte) {
-	codec := getLibraryCodec(k)
+	codec := getLibraryCodec(k, len(data)/k)
 	defer codec.release()
 	inputs, outputs := newContiguousElements(data, len(data)/k), newContiguousElements(parity, len(data)/k)
 	for index := range k {
@@ -56,7 +90,7 @@ func encodeWithLibrary(k int, parity, data []byte) {
 }
 
 func (p *Pattern) repairWithLibrary(elements Codeword) bool {
-	codec := getLibraryCodec(p.k)
+	codec := getLibraryCodec(p.k, elements.Size)
 	defer codec.release()
 	scratch := bufferpool.GetExact(p.k * elements.Size)
 	defer scratch.Release()
