@@ -1,8 +1,6 @@
 package bls
 
 import (
-	"sync"
-
 	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
 
 	"github.com/baltra/dasnet/internal/base/wire"
@@ -55,14 +53,6 @@ func (k AggregateKey) Add(other AggregateKey) AggregateKey {
 	return k
 }
 
-// millerLines holds the line coefficients of the Miller loop for one point of G2.
-type millerLines = [2][len(curve.LoopCounter) - 1]curve.LineEvaluationAff
-
-var getNegatedGeneratorLines = sync.OnceValue(func() *millerLines {
-	_, _, _, generator := curve.Generators()
-	return new(curve.PrecomputeLines(*generator.Neg(&generator)))
-})
-
 // Verify reports whether signature is the sum of the signatures of message by the keys in k.
 // It refuses an identity key, and runs on the calling goroutine.
 func (k AggregateKey) Verify(message []byte, signature Signature) bool {
@@ -71,9 +61,8 @@ func (k AggregateKey) Verify(message []byte, signature Signature) bool {
 	if key.IsInfinity() || !signature.point.IsInSubGroup() {
 		return false
 	}
-	points := []curve.G1Affine{hashToGroup(message, signatureDomain), signature.point}
-	// PairingCheckFixedQ overwrites its lines, so it gets a copy of the generator's.
-	lines := []millerLines{curve.PrecomputeLines(key), *getNegatedGeneratorLines()}
-	isValid, err := curve.PairingCheckFixedQ(points, lines)
+	// Precomputed lines for the generator would save no time, and allocate 35 KB for those of key.
+	_, _, _, generator := curve.Generators()
+	isValid, err := curve.PairingCheck([]curve.G1Affine{hashToGroup(message, signatureDomain), signature.point}, []curve.G2Affine{key, *generator.Neg(&generator)})
 	return err == nil && isValid
 }
