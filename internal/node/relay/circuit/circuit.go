@@ -96,6 +96,9 @@ func (h *Hops) Run(ctx context.Context) {
 
 // HandleRecord follows a new header and a new joint certificate.
 func (h *Hops) HandleRecord(record ledger.Record) {
+	if record.JointCertificate == nil {
+		h.preparations.pause.startPause()
+	}
 	h.middle.handleRecord(record)
 	h.entry.handleRecord(record)
 	h.exit.handleRecord(record)

@@ -22,6 +22,9 @@ const (
 	// maxQueuedKeyCount bounds each queue of a preparationRouter. Each peer has an equal share.
 	maxQueuedKeyCount     = 16 << 10
 	decapsulationInterval = 500 * time.Millisecond
+	// A new header pauses decapsulation for blockPause, which covers a block's delivery. Pauses are
+	// minPauseGap apart, so that SpareKeyShare keeps its rate whatever the producer sends.
+	blockPause, minPauseGap = 2 * time.Second, time.Second
 )
 
 // preparationRouter is all three hops of light nodes' spare keys. Relays decapsulate
@@ -31,6 +34,30 @@ type preparationRouter struct {
 	keys                   *onion.KeyCache
 	toMiddles, fromEntries *peerQueue[onion.Preparation]
 	toExits, fromMiddles   *peerQueue[onion.EncapsulatedKey]
+	pause                  pauseSchedule
+}
+
+// pauseSchedule keeps background work off the core while a block needs it. It is safe for concurrent use.
+type pauseSchedule struct {
+	mutex  sync.Mutex
+	endsAt time.Time
+}
+
+func (s *pauseSchedule) startPause() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if time.Since(s.endsAt) >= minPauseGap {
+		s.endsAt = time.Now().Add(blockPause)
+	}
+}
+
+func (s *pauseSchedule) waitForEnd(ctx context.Context) {
+	s.mutex.Lock()
+	delay := time.Until(s.endsAt)
+	s.mutex.Unlock()
+	if delay > 0 {
+		timing.Sleep(ctx, delay)
+	}
 }
 
 func newPreparationRouter(config *Config) *preparationRouter {
@@ -65,12 +92,12 @@ func (p *preparationRouter) run(ctx context.Context) {
 	timing.RunPeriodically(ctx, decapsulationInterval, func() {
 		for entryIndex, preparations := range p.fromEntries.takeElements() {
 			for index := range preparations {
-				p.SpareKeyShare.RunWork(ctx, func() { p.addPreparation(entryIndex, &preparations[index]) })
+				p.runWork(ctx, func() { p.addPreparation(entryIndex, &preparations[index]) })
 			}
 		}
 		for middleIndex, keys := range p.fromMiddles.takeElements() {
 			for _, key := range keys {
-				p.SpareKeyShare.RunWork(ctx, func() {
+				p.runWork(ctx, func() {
 					if p.keys.AddKey(middleIndex, key) != nil {
 						p.Runtime.CountDrop("preparation_invalid")
 					}
@@ -78,6 +105,11 @@ func (p *preparationRouter) run(ctx context.Context) {
 			}
 		}
 	})
+}
+
+func (p *preparationRouter) runWork(ctx context.Context, work func()) {
+	p.pause.waitForEnd(ctx)
+	p.SpareKeyShare.RunWork(ctx, work)
 }
 
 func (p *preparationRouter) addPreparation(entryIndex int, preparation *onion.Preparation) {
