@@ -1,0 +1,76 @@
+package swarm
+
+import (
+	"context"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/baltra/dasnet/internal/base/timing"
+)
+
+const (
+	heapCheckInterval = 100 * time.Millisecond
+	// maxCollectionDelay bounds the garbage of a swarm that is never idle.
+	maxCollectionDelay = 4 * time.Second
+	// minHeapGoal is the runtime's own minimum at GOGC=100.
+	minHeapGoal = 4 << 20
+)
+
+// heapState is one reading of the runtime's metrics. Sizes are in bytes.
+type heapState struct {
+	// liveSize and rootSize, which counts stacks and globals, are those of the last collection.
+	objectSize, liveSize, rootSize uint64
+	// isIdle means that no more goroutines wait for a thread than there are threads.
+	isIdle bool
+}
+
+// collectionSchedule postpones each collection that GOGC calls for until the swarm is idle. It reads no clock.
+type collectionSchedule struct {
+	gcPercent uint64
+	// dueAt is when the heap reached its goal, or zero.
+	dueAt time.Time
+}
+
+func (s *collectionSchedule) shouldCollect(now time.Time, heap heapState) bool {
+	if heap.objectSize < max(heap.liveSize+(heap.liveSize+heap.rootSize)*s.gcPercent/100, minHeapGoal*s.gcPercent/100) {
+		s.dueAt = time.Time{}
+		return false
+	}
+	if s.dueAt.IsZero() {
+		s.dueAt = now
+	}
+	if !heap.isIdle && now.Sub(s.dueAt) < maxCollectionDelay {
+		return false
+	}
+	s.dueAt = time.Time{}
+	return true
+}
+
+// collectBetweenBursts starts the process's garbage collections until ctx ends. If one ends while hundreds of nodes are runnable,
+// the runtime blocks them and resumes them in series, which separate wallets never do. See journal/mass-arrival.md.
+func collectBetweenBursts(ctx context.Context) error {
+	gcPercent := debug.SetGCPercent(-1)
+	defer debug.SetGCPercent(gcPercent)
+	if gcPercent < 0 {
+		return nil
+	}
+	schedule := collectionSchedule{gcPercent: uint64(gcPercent)}
+	for timing.Sleep(ctx, heapCheckInterval) {
+		if schedule.shouldCollect(time.Now(), readHeapState()) {
+			runtime.GC()
+		}
+	}
+	return nil
+}
+
+func readHeapState() heapState {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"},
+		{Name: "/gc/scan/globals:bytes"}, {Name: "/sched/goroutines/runnable:goroutines"},
+	}
+	metrics.Read(samples)
+	get := func(index int) uint64 { return samples[index].Value.Uint64() }
+	return heapState{objectSize: get(0), liveSize: get(1), rootSize: get(2) + get(3), isIdle: get(4) <= uint64(runtime.GOMAXPROCS(0))}
+}
