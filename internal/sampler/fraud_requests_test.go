@@ -97,7 +97,7 @@ func TestLateNodeWaitsLongerForItsEntryUpToALimit(t *testing.T) {
 		p.addSource(p.connections.Entry(), 0, 0, true)
 		p.addSource(p.connections.List()[1], 0, 0, false)
 		p.settleEvents()
-		dueAt := p.clock.Add(2*time.Second + (time.Second*time.Duration(len(p.fraud.Proof))>>20+1)/2) // Half of the span.
+		dueAt := p.clock.Add(1500*time.Millisecond + (time.Second*time.Duration(len(p.fraud.Proof))>>20+1)/2) // Half of the span.
 		p.advanceClock(dueAt.Sub(p.clock) - time.Nanosecond)
 		p.clock = dueAt.Add(lateness)
 		p.requireOneCopy(dueAt.Sub(p.startedAt) + expectedDelay)

@@ -19,9 +19,9 @@ const (
 	// maxDeferredOfferCount exceeds the notices of the largest greeting and the largest burst together. The oldest are dropped.
 	maxDeferredOfferCount = 1024
 	// A relay is asked within hedgeSpan, plus hedgeSpanPerMiB of the proof, after its notice, whatever other relays do.
-	hedgeSpan, hedgeSpanPerMiB = 4 * time.Second, time.Second
+	hedgeSpan, hedgeSpanPerMiB = 3 * time.Second, time.Second
 	// A relay whose notice is older than staleNoticeAge has had its time to answer.
-	staleNoticeAge = hedgeSpan / 2
+	staleNoticeAge = 2 * time.Second
 	// maxEntryLateness bounds the time that the node's own lateness adds to the span.
 	maxEntryLateness = 2 * time.Second
 	// A hedged transfer gives another one yieldFactor times its own expected duration to finish,
