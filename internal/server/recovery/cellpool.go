@@ -23,7 +23,7 @@ const (
 	windowDivisor = 4
 	// gatherTimeout bounds the time from the first cell to the first release. The producer can upload
 	// valid cells without end, so the bound must leave time for the call and for decoding within P1's 30 s.
-	gatherTimeout = 16 * time.Second
+	gatherTimeout = 18 * time.Second
 	// releaseInterval is the least time between releases. A recovery normally ends before the second.
 	releaseInterval  = 4 * time.Second
 	releaseTickCount = int(releaseInterval / tickInterval)

@@ -27,7 +27,7 @@ const (
 	// Exits keep their cells meanwhile, so a repeat only replaces lost uploads.
 	minCallInterval, maxCallInterval = 10 * time.Second, 90 * time.Second
 	// maxRepeatDelay bounds how long a repeat waits for the result of the first answers, whose work it would double.
-	maxRepeatDelay = 11 * time.Second
+	maxRepeatDelay = 13 * time.Second
 	// After callLapseTimeout without an open call, exits are about to discard their cells, so the next call starts anew.
 	callLapseTimeout = 15 * time.Second
 )

@@ -11,7 +11,7 @@ import (
 )
 
 func TestRepeatedRecoveryCallsBackOffAndWaitForADelivery(t *testing.T) {
-	for deliverySeconds, expected := range map[int64][]int64{0: {0, 10, 40, 130, 220}, 13: {0, 13, 43, 133, 223}, 300: {0, 21, 62, 163, 264}} {
+	for deliverySeconds, expected := range map[int64][]int64{0: {0, 10, 40, 130, 220}, 13: {0, 13, 43, 133, 223}, 300: {0, 23, 66, 169, 272}} {
 		schedule := callSchedule{calls: map[onion.CalledBlock]recoveryCall{}}
 		var broadcastSeconds []int64
 		for second := range int64(300) {
