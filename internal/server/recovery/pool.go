@@ -77,7 +77,7 @@ func NewPool(runtime *service.Runtime, replica *dispersal.Replica, onCall func(h
 	}, func() float64 { return float64(len(p.GetOpenCalls())) })
 	runtime.Mesh.HandleRequest(KindCall, transport.RequestOptions{MaxSize: callRequestSize}, p.handleCall)
 	runtime.Mesh.Handle(KindScatter, maxScatterSize, p.handleScatter)
-	runtime.Mux.HandleFunc("GET /v1/recoveries", p.serveRebuiltList)
+	serveStatusList(runtime, p)
 	return p
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/protocol/ranking"
 	"github.com/baltra/dasnet/internal/protocol/roster"
-	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/square"
 )
 
@@ -147,11 +145,11 @@ func (p *Pool) recordRebuild(entry *call, cellCount int, startTime time.Time) {
 	}, maxFinishedCount)
 }
 
-func (p *Pool) serveRebuiltList(writer http.ResponseWriter, _ *http.Request) {
+// listStatuses returns the recent blocks that this relay has rebuilt.
+func (p *Pool) listStatuses() []Status {
 	p.lock.Lock()
-	statuses := append([]Status{}, p.rebuilt...)
-	p.lock.Unlock()
-	service.WriteJSON(writer, http.StatusOK, statuses)
+	defer p.lock.Unlock()
+	return slices.Clone(p.rebuilt)
 }
 
 // distributeBlock disperses a rebuilt block, and then pushes it to the relays whose call is still open.

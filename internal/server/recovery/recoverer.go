@@ -69,7 +69,7 @@ func NewRecoverer(runtime *service.Runtime, replica *dispersal.Replica) *Recover
 	}, func() float64 { return float64(r.countJobs()) })
 	runtime.Mesh.Handle(KindReport, reportSize, r.handleReport)
 	runtime.Mesh.OnLinkChange(func(roster.NodeID, bool) { r.wakeScheduler() })
-	runtime.Mux.HandleFunc("GET /v1/recoveries", r.serveStatusList)
+	serveStatusList(runtime, r)
 	runtime.Mux.HandleFunc("GET /v1/recoveries/{header_hash}", r.serveStatusDetail)
 	return r
 }

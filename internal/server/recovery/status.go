@@ -104,8 +104,19 @@ func (r *Recoverer) findCollector(hash header.Hash) *collector {
 	return nil
 }
 
-func (r *Recoverer) serveStatusList(writer http.ResponseWriter, _ *http.Request) {
-	service.WriteJSON(writer, http.StatusOK, r.listStatuses())
+// statusSource is a Recoverer or a Pool.
+type statusSource interface{ listStatuses() []Status }
+
+// serveStatusList registers the route that lists the recoveries of source, and those of the process's other epochs.
+func serveStatusList(runtime *service.Runtime, source statusSource) {
+	runtime.Share(source)
+	runtime.Mux.HandleFunc("GET /v1/recoveries", func(writer http.ResponseWriter, _ *http.Request) {
+		statuses := []Status{}
+		for _, shared := range service.ListShared[statusSource](runtime.Host) {
+			statuses = append(statuses, shared.listStatuses()...)
+		}
+		service.WriteJSON(writer, http.StatusOK, statuses)
+	})
 }
 
 func (r *Recoverer) serveStatusDetail(writer http.ResponseWriter, request *http.Request) {
@@ -114,11 +125,20 @@ func (r *Recoverer) serveStatusDetail(writer http.ResponseWriter, request *http.
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
 	}
+	for _, shared := range service.ListShared[*Recoverer](r.runtime.Host) {
+		if detail, found := shared.findDetail(hash); found {
+			service.WriteJSON(writer, http.StatusOK, detail)
+			return
+		}
+	}
+	http.Error(writer, fmt.Sprintf("no recovery of header %s", hash), http.StatusNotFound)
+}
+
+func (r *Recoverer) findDetail(hash header.Hash) (_ StatusDetail, found bool) {
 	statuses := r.listStatuses()
 	index := slices.IndexFunc(statuses, func(status Status) bool { return status.HeaderHash == hash })
 	if index < 0 {
-		http.Error(writer, fmt.Sprintf("no recovery of header %s", hash), http.StatusNotFound)
-		return
+		return StatusDetail{}, false
 	}
 	detail := StatusDetail{Status: statuses[index]}
 	r.lock.Lock()
@@ -127,5 +147,5 @@ func (r *Recoverer) serveStatusDetail(writer http.ResponseWriter, request *http.
 	if attempt != nil {
 		detail.Width, detail.Bitmap = attempt.received.width, attempt.copyBitmap()
 	}
-	service.WriteJSON(writer, http.StatusOK, detail)
+	return detail, true
 }

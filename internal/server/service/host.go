@@ -85,8 +85,9 @@ type Host struct {
 	addresses        AddressSet
 	pendingListeners []net.Listener // bound, but not yet passed to Port
 
-	active   atomic.Pointer[Runtime]
-	runtimes sync.Map // from an epoch's number to its open *Runtime
+	active       atomic.Pointer[Runtime]
+	runtimes     sync.Map // from an epoch's number to its open *Runtime
+	sharedValues sync.Map // from an argument of Runtime.Share to that *Runtime
 }
 
 // OpenHost checks the roles of the keys, locks the data directory, loads the chain and binds the HTTP port.

@@ -173,6 +173,7 @@ func (r *Runtime) Run(ctx context.Context, tasks ...Task) error {
 func (r *Runtime) Close() {
 	r.runtimes.CompareAndDelete(r.Epoch.number, r)
 	r.Repairs.backlogs.Delete(r)
+	r.deleteSharedValues()
 	if r.managedMesh != nil {
 		r.managedMesh.Close()
 	}
