@@ -53,12 +53,12 @@ type Syncer struct {
 
 	reports          tipReports
 	storageRetention storageRetention
-	joinHeight       atomic.Pointer[inspection.JoinHeight] // see trackJoinHeight
+	headLog          atomic.Pointer[headLog]
 
 	servedCatchUpCount atomic.Uint64
 }
 
-// New registers the handlers of inventories and of the join height. The caller serves records, and calls Start.
+// New registers the handlers of inventories and of the age bounds. The caller serves records, and calls Start.
 func New(config Config) *Syncer {
 	s := &Syncer{
 		Config: config, initialHead: config.Ledger.Head(),
@@ -74,14 +74,17 @@ func New(config Config) *Syncer {
 			timing.SendSignal(s.linkUp)
 		}
 	})
-	inspection.ServeJoinHeight(mesh, s.joinHeight.Load)
+	s.loadHeadLog()
+	inspection.ServeAgeBounds(mesh, s.getAgeBounds)
 	return s
 }
 
 // Start synchronizes with peers until Tasks is closed.
 func (s *Syncer) Start() {
 	s.Tasks.Go(s.runSync)
-	s.Tasks.Go(s.trackJoinHeight)
+	if s.Runtime.Self.Role == roster.RoleStorage {
+		s.Tasks.Go(s.recordHeads)
+	}
 	s.Tasks.Go(func() {
 		for ctx := s.Tasks.Context(); timing.WaitForTick(ctx, TipInterval); s.refreshStorageRetention() {
 			for _, peer := range s.Peers.SampleEachRole(1) {

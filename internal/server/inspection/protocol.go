@@ -20,7 +20,7 @@ import (
 const (
 	kindGetStatus     transport.Kind = 112
 	kindProveCell     transport.Kind = 113
-	kindGetJoinHeight transport.Kind = 114
+	kindGetAgeBounds  transport.Kind = 114
 	kindGetRoleStatus transport.Kind = 119
 )
 

@@ -1,93 +1,80 @@
 package inspection
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
-	"math"
 
 	"github.com/baltra/dasnet/internal/base/wire"
+	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/transport"
 )
 
-const joinHeightSize, joinHeightVersion = 17, 2
+const ageBoundsSize, ageBoundsVersion = 17, 3
 
-// JoinHeight bounds the height up to which a server's retention windows started at a catch-up with an empty ledger.
-// Max also covers the windows that its latest restart has extended.
-type JoinHeight struct{ Min, Max uint64 }
-
-var unknownJoinHeight = JoinHeight{Max: math.MaxUint64}
-
-// Encode returns the versioned encoding for replies and for the disk.
-func (j JoinHeight) Encode() []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{joinHeightVersion}, j.Min), j.Max)
+// AgeBounds is what a storage node knows about the wall-clock age of blocks. It cannot date the heights between its two fields.
+type AgeBounds struct {
+	// The blocks up to ExpiredHeight are older than the retention period, and those above UndatedHeight are younger.
+	ExpiredHeight, UndatedHeight uint64
 }
 
-// DecodeJoinHeight is the inverse of JoinHeight.Encode.
-func DecodeJoinHeight(data []byte) (JoinHeight, error) {
-	reader := wire.NewReader(data)
-	reader.ExpectVersion(joinHeightVersion)
-	joinHeight := JoinHeight{Min: reader.ReadUint64(), Max: reader.ReadUint64()}
-	return joinHeight, reader.Finish()
-}
-
-// ServeJoinHeight reports the result of getJoinHeight, which is nil until the server has determined it.
-func ServeJoinHeight(mesh transport.Mesh, getJoinHeight func() *JoinHeight) {
+// ServeAgeBounds reports the result of getBounds.
+func ServeAgeBounds(mesh transport.Mesh, getBounds func() AgeBounds) {
 	options := transport.RequestOptions{MaxSize: 1, Public: true}
-	mesh.HandleRequest(kindGetJoinHeight, options, func(_ context.Context, _ roster.NodeID, payload []byte) ([]byte, error) {
-		reader := wire.NewReader(payload)
+	mesh.HandleRequest(kindGetAgeBounds, options, func(_ context.Context, _ roster.NodeID, payload []byte) ([]byte, error) {
+		reader, bounds := wire.NewReader(payload), getBounds()
 		reader.ExpectVersion(protocolVersion)
-		return cmp.Or(getJoinHeight(), &unknownJoinHeight).Encode(), reader.Finish()
+		reply := binary.BigEndian.AppendUint64([]byte{ageBoundsVersion}, bounds.ExpiredHeight)
+		return binary.BigEndian.AppendUint64(reply, bounds.UndatedHeight), reader.Finish()
 	})
+}
+
+// queryAgeBounds returns bounds that date no block if node gives no valid reply.
+func (i *Inspector) queryAgeBounds(ctx context.Context, node MemberStatus) AgeBounds {
+	var reply []byte
+	if node.IsReachable {
+		reply, _ = i.fetcher.Request(ctx, node.id, kindGetAgeBounds, []byte{protocolVersion}, ageBoundsSize)
+	}
+	reader := wire.NewReader(reply)
+	reader.ExpectVersion(ageBoundsVersion)
+	bounds := AgeBounds{ExpiredHeight: reader.ReadUint64(), UndatedHeight: reader.ReadUint64()}
+	if reader.Finish() != nil {
+		return AgeBounds{UndatedHeight: header.MaxHeight}
+	}
+	return bounds
 }
 
 // pruningReports holds the servers' unverified claims about retention.
 type pruningReports struct {
-	servers []MemberStatus
-	// joinHeights has the indices of servers.
-	joinHeights              []JoinHeight
-	head, medianPrunedHeight uint64
+	// storage and ageBounds are indexed by storage node.
+	storage            []MemberStatus
+	ageBounds          []AgeBounds
+	medianPrunedHeight uint64
 }
 
 func (i *Inspector) queryPruning(ctx context.Context) (reports pruningReports) {
-	reports.servers = i.queryMembers(ctx, roster.RoleStorage, roster.RoleRelay)
-	reports.head, reports.medianPrunedHeight = getMedianHeights(reports.servers)
-	reports.joinHeights = mapConcurrently(reports.servers, len(reports.servers), func(server MemberStatus) JoinHeight {
-		if !server.IsReachable {
-			return unknownJoinHeight
-		}
-		reply, err := i.fetcher.Request(ctx, server.id, kindGetJoinHeight, []byte{protocolVersion}, joinHeightSize)
-		joinHeight, decodeErr := DecodeJoinHeight(reply)
-		if err != nil || decodeErr != nil {
-			return unknownJoinHeight
-		}
-		return joinHeight
-	})
+	servers := i.queryMembers(ctx, roster.RoleStorage, roster.RoleRelay)
+	_, reports.medianPrunedHeight = getMedianHeights(servers)
+	reports.storage = servers[:len(i.network.Storage)]
+	reports.ageBounds = mapConcurrently(reports.storage, len(reports.storage), func(node MemberStatus) AgeBounds { return i.queryAgeBounds(ctx, node) })
 	return reports
 }
 
-// mayHavePruned reports whether the storage node with nodeIndex may lack height. Servers that joined after that block keep it
-// up to twice as long, and may be the majority, so half of the other servers suffice. Restarted and restored ones keep it longer too.
-// A third of all servers therefore suffices in the older half of the heights, or if no more have run since before that block.
+// mayHavePruned reports whether the storage node with nodeIndex may lack height.
+//
+// Invariant: an honest node calls a block young only if it is, whatever restarts and new disks it had.
+// Liars therefore change the result only if they are as many as the honest nodes that can date the block.
 func (r pruningReports) mayHavePruned(nodeIndex int, height uint64) bool {
 	if height <= r.medianPrunedHeight {
 		return true
 	}
-	if height > r.servers[nodeIndex].PrunedHeight {
-		return false
-	}
-	prunedCount, retainedCount, uninterruptedCount := 0, 0, 0
-	for index, server := range r.servers {
-		if server.PrunedHeight >= height {
-			prunedCount++
-		} else if server.IsReachable && r.joinHeights[index].Min < height {
-			retainedCount++
-			if r.joinHeights[index].Max < height {
-				uninterruptedCount++
-			}
+	expiredCount, youngCount := 0, 0
+	for index, bounds := range r.ageBounds {
+		if height <= max(bounds.ExpiredHeight, r.storage[index].PrunedHeight) {
+			expiredCount++
+		} else if height > bounds.UndatedHeight {
+			youngCount++
 		}
 	}
-	isInOlderHalf := height <= r.medianPrunedHeight+(r.head-r.medianPrunedHeight)/2
-	return prunedCount >= retainedCount || 3*prunedCount >= len(r.servers) && (isInOlderHalf || prunedCount >= uninterruptedCount)
+	return height <= r.storage[nodeIndex].PrunedHeight && expiredCount >= youngCount
 }

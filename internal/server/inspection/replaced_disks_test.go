@@ -61,14 +61,16 @@ func TestAuditPassesTheLastNodeWithItsOriginalDisk(t *testing.T) {
 	}
 }
 
-func TestAuditPassesNodesBesideNewDisksWithoutAJoinHeight(t *testing.T) {
-	if err := auditAfterReplacements(t, 4, "join-height"); err != nil {
+func TestAuditPassesNodesBesideNewDisksWithoutAHeadLog(t *testing.T) {
+	if err := auditAfterReplacements(t, 4, "head-log"); err != nil {
 		t.Error(err)
 	}
 }
 
-func TestAuditPassesTheLastOriginalDiskBesideDisksWithoutAJoinHeight(t *testing.T) {
-	knownissuetest.ExpectFailure(t, auditAfterReplacements(t, 5, "join-height"))
+func TestAuditPassesTheLastOriginalDiskBesideDisksWithoutAHeadLog(t *testing.T) {
+	if err := auditAfterReplacements(t, 5, "head-log"); err != nil {
+		t.Error(err)
+	}
 }
 
 // collusionProxy makes the servers of each role after the first honestCount report hidden as pruned, and lack its shards.
@@ -108,12 +110,12 @@ func checkColludersFail(t *testing.T, colluderCount, diskCount int) error {
 	})
 }
 
-// checkColludersFailAfterUpgrade restarts all servers at height 1 without a join height, as an earlier release leaves them.
+// checkColludersFailAfterUpgrade restarts all servers at height 1 without a head log, as an earlier release leaves them.
 func checkColludersFailAfterUpgrade(t *testing.T, hiddenHeight int) error {
 	return auditColluders(t, 2, 4, func(c *storagetest.Cluster) storagetest.Block {
 		blocks := []storagetest.Block{storeBlock(c, 1, c.Storage)}
 		time.Sleep(3 * time.Second)
-		c.RestartWithout("join-height", slices.Concat(c.Storage, c.Relays)...)
+		c.RestartWithout("head-log", slices.Concat(c.Storage, c.Relays)...)
 		time.Sleep(3 * time.Second)
 		for height := uint64(2); height <= 4; height++ {
 			blocks = append(blocks, storeBlock(c, height, c.Storage))
@@ -145,7 +147,9 @@ func auditColluders(t *testing.T, colluderCount, blockCount int, storeBlocks fun
 
 func TestAuditFailsAColludingThirdThatReportsBlocksAsPruned(t *testing.T) {
 	for diskCount := range 2 {
-		knownissuetest.ExpectFailure(t, checkColludersFail(t, 2, diskCount))
+		if err := checkColludersFail(t, 2, diskCount); err != nil {
+			t.Errorf("diskCount %d: %v", diskCount, err)
+		}
 	}
 }
 
@@ -162,7 +166,9 @@ func TestAuditFailsAColludingThirdBesideAThirdWithNewDisks(t *testing.T) {
 }
 
 func TestAuditFailsAColludingThirdForBlocksAfterAnUpgrade(t *testing.T) {
-	knownissuetest.ExpectFailure(t, checkColludersFailAfterUpgrade(t, 2))
+	if err := checkColludersFailAfterUpgrade(t, 2); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAuditFailsAColludingThirdForBlocksBeforeAnUpgrade(t *testing.T) {
@@ -224,7 +230,28 @@ func TestAuditPassesNodesThatPrunedABurstBeforeTheMajority(t *testing.T) {
 }
 
 func TestAuditPassesTheLastNodeThatWasNotRestarted(t *testing.T) {
-	knownissuetest.ExpectFailure(t, auditAfterBurst(t, 5, "absent"))
+	if err := auditAfterBurst(t, 5, "absent"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAuditPassesTheOnlyNodesThatRanThroughAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := storagetest.NewCluster(t, 6)
+		c.Network.Retention = 40 * time.Second
+		c.StartNodes(c.ListNodes()...)
+		c.WaitUntilReady(c.Storage...)
+		storeBlock(c, 1, c.Storage)
+		time.Sleep(5 * time.Second)
+		stopped := slices.Concat(c.Storage[1:], c.Relays[1:])
+		c.StopNodes(stopped...)
+		time.Sleep(c.Network.Retention)
+		c.StartNodes(stopped...)
+		time.Sleep(5 * time.Second)
+		if report, err := newInspector(t, c, nil).AuditStorage(t.Context(), 1); err != nil || len(report.Heights) != 1 || report.Nodes[0].ProvenShardCount != 0 {
+			t.Errorf("the error is %v for %+v, expected a pass of storage-0 without height 1", err, report)
+		}
+	})
 }
 
 func TestAuditFailsAColludingThirdForNewBlocksAfterARestart(t *testing.T) {
