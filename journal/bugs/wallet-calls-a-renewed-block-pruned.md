@@ -16,6 +16,6 @@ A relay's own record also turned out to be [no evidence of retention](block-rene
 
 **Wallets of earlier releases** still call the block pruned, and servers cannot fix that. Such a wallet samples height h only if most of its relays report a pruned height below h.
 It counts each such report as evidence of retention for every higher block too, and those are pruned, so the lower report would help colluders to a wrong "available".
-`TestStatusShowsARenewedBlockToWalletsOfEarlierReleases` is expected to fail.
+Relays have since refused those wallets, whose light link has an earlier version.
 
 **Tests,** seen failing: `TestRenewedBlockBelowAPrunedOneCanBeSampled` and `TestRenewedBlockCanBeSampledThroughRelaysWithNewDisks`.
