@@ -48,6 +48,9 @@ type Sequencer struct {
 
 	pacer          *pacer
 	extendingBytes *semaphore.Weighted
+	// extensionSlot admits one extension at a time, in order of arrival. Each uses every core, so concurrent ones
+	// would all finish late, and in memory that no earlier block has used.
+	extensionSlot *semaphore.Weighted
 	// appendFailures carries an error after which it is unknown whether a height is bound on disk. The producer then stops.
 	appendFailures chan error
 	retries        retryTable
@@ -80,7 +83,7 @@ type tenure struct {
 func New(host *service.Host, log *blocklog.Log, certifyTimeout time.Duration) *Sequencer {
 	s := &Sequencer{
 		host: host, log: log, certifyTimeout: certifyTimeout, pacer: newPacer(host.Network),
-		extendingBytes: semaphore.NewWeighted(maxExtendingBytes), appendFailures: make(chan error, 1),
+		extendingBytes: semaphore.NewWeighted(maxExtendingBytes), extensionSlot: semaphore.NewWeighted(1), appendFailures: make(chan error, 1),
 	}
 	s.tenureStarted.Store(new(make(chan struct{})))
 	s.chainFetcher = retrieval.NewChainFetcher(retrieval.ChainConfig{

@@ -200,6 +200,11 @@ func (a *admission) extendUpload(ctx context.Context) (err error) {
 	if a.extendingBytes.Acquire(ctx, a.extendedBytes) != nil {
 		return errQueued
 	}
+	if a.extensionSlot.Acquire(ctx, 1) != nil {
+		a.extendingBytes.Release(a.extendedBytes)
+		return errQueued
+	}
+	defer a.extensionSlot.Release(1)
 	start := time.Now()
 	if a.extended, err = square.Extend(a.upload.Data()); err != nil {
 		a.extendingBytes.Release(a.extendedBytes)
