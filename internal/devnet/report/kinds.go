@@ -10,7 +10,7 @@ var serverKindNames = map[uint8]string{
 	34: "GetInventory", 35: "GetRecords", 36: "WitnessHeader", 37: "StoreTerm", 38: "GetTermReport",
 
 	39: "GetJointCertificate", 40: "GetHeight", 41: "ListCertified", 42: "GetEntry", 43: "GetLatest", 44: "GetHeldShards",
-	45: "ReadRootList", 46: "ReadShard", 47: "ReadCells",
+	45: "ReadRootList", 46: "EchoRequestOrReadShard", 47: "EchoReplyOrReadCells",
 
 	48: "Vote", 49: "RelayVote", 50: "GetRelayVote", 56: "GetRejectionVote", 60: "LogCertificate", 61: "Witnessed", 62: "GetReservations", 63: "Seal",
 

@@ -102,46 +102,40 @@ func (d *delivery) confirmBlock(ctx context.Context, shared *blockConfirmations)
 
 // waitForWitnesses returns nil once the block has a certificate and a witness quorum, or a certificate that is late.
 func (d *delivery) waitForWitnesses(ctx context.Context) error {
-	waitForEarlyResult, stopWitnesses := d.startEarlyConfirmation(ctx)
-	defer stopWitnesses()
+	ctx, cancel := context.WithCancel(ctx)
+	var confirmation sync.WaitGroup
+	defer confirmation.Wait()
+	defer cancel()
+	var err error
+	confirmation.Go(func() { err = d.requestWitnesses(ctx) })
 	timing.WaitForSignal(ctx, d.Block.Decided())
 	current := d.log.GetSnapshot(d.Block)
 	if current.Err != nil || current.Certificate == nil {
 		return cmp.Or(current.Err, ctx.Err())
 	}
 	defer func(start time.Time) { d.host.ObserveStage("confirm", time.Since(start)) }(time.Now())
-	switch {
-	case d.isLate(), witness.IsWitnessedBy(d.network, current.Certificate):
+	if d.isLate() || witness.IsWitnessedBy(d.network, current.Certificate) {
 		return nil
-	case waitForEarlyResult != nil:
-		return waitForEarlyResult()
 	}
-	return d.epoch.witnesses.ConfirmAndAnnounce(ctx, current.Header, current.Certificate)
+	confirmation.Wait()
+	return err
 }
 
-// startEarlyConfirmation runs the two rounds of a mixed witness quorum beside the dispersal,
-// if the votes will probably be too few to witness the block. Otherwise wait is nil.
-func (d *delivery) startEarlyConfirmation(ctx context.Context) (wait func() error, stop func()) {
-	if !d.epoch.witnesses.ExpectsMixedQuorum() || d.epoch.witnesses.CheckLinks() != nil {
-		return nil, func() {}
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	var confirmation sync.WaitGroup
-	var err error
-	confirmation.Go(func() {
-		// A server that has the header long before the rows would search for the block.
-		for d.epoch.sender.IsQueued(d.Block.Hash) && timing.Sleep(ctx, windowPollInterval) {
+// requestWitnesses obtains a witness quorum, unless the certificate is one. It starts beside the dispersal, as soon as
+// the votes will probably be too few. It skips a queued block, for which servers with its header would search.
+func (d *delivery) requestWitnesses(ctx context.Context) error {
+	witnesses := d.epoch.witnesses
+	for !timing.IsClosed(d.Block.Decided()) &&
+		(!witnesses.ExpectsMixedQuorum() || witnesses.CheckLinks() != nil || d.epoch.sender.IsQueued(d.Block.Hash)) {
+		if timing.WaitForSignalOrTimeout(ctx, d.Block.Decided(), windowPollInterval); ctx.Err() != nil {
+			return ctx.Err()
 		}
-		err = d.epoch.witnesses.ConfirmAndAnnounce(ctx, d.log.GetSnapshot(d.Block).Header, nil)
-	})
-	wait = func() error {
-		confirmation.Wait()
-		return err
 	}
-	return wait, func() {
-		cancel()
-		confirmation.Wait()
+	current := d.log.GetSnapshot(d.Block)
+	if current.Err != nil || current.Certificate != nil && witness.IsWitnessedBy(d.network, current.Certificate) {
+		return current.Err
 	}
+	return witnesses.ConfirmAndAnnounce(ctx, current.Header, current.Certificate)
 }
 
 // confirmLateReceipt takes a certified block. It abandons it if its height has another certified header, or if it is pruned or lost.
