@@ -19,5 +19,5 @@ var serverKindNames = map[uint8]string{
 	80: "MiddleRequests", 81: "ExitRequests", 82: "MiddleStatuses", 83: "EntryStatuses", 84: "MiddleReplies", 85: "EntryReplies",
 	86: "MiddleUploads", 87: "ExitUploads", 88: "Heartbeat", 89: "MiddlePreparations", 90: "ExitKeys", 91: "MiddleCloses", 92: "ExitCloses",
 
-	112: "GetStatus", 113: "ProveCell", 114: "GetJoinHeight", 115: "WatchCertified", 119: "GetRoleStatus", 255: "Probe",
+	112: "GetStatus", 113: "ProveCell", 114: "GetAgeBounds", 115: "WatchCertified", 119: "GetRoleStatus", 255: "Probe",
 }
