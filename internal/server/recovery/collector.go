@@ -43,6 +43,8 @@ type collector struct {
 	requestBatch func(context.Context, roster.NodeID, CallRequest) (CallReply, error)
 	// onClosed is called when a relay claims to have the block or its fraud proof.
 	onClosed func()
+	// readDelay is the time that earlier collectors get for a relay's first release. Until then this one only renews the call.
+	readDelay time.Duration
 	// hasPeerFailed means that earlier collectors have waited for minOpenDuration already.
 	hasPeerFailed atomic.Bool
 
@@ -168,8 +170,14 @@ func (c *collector) pollRelay(ctx context.Context, relay roster.NodeID) {
 	request := CallRequest{Header: c.header}
 	recordOpen, recordClosed := sync.OnceFunc(c.recordOpenRelay), sync.OnceFunc(c.onClosed)
 	getGatherStartTime := sync.OnceValue(time.Now)
+	var cursor Cursor
+	var readTime time.Time
 	for ctx.Err() == nil {
 		newCellCount := 0
+		if request.Cursor = cursor; time.Now().Before(readTime) {
+			request.Cursor.BatchIndex = statusCursor.BatchIndex
+			c.recordProgress()
+		}
 		if reply, err := c.requestBatch(ctx, relay, request); err == nil {
 			switch reply.Status {
 			case CallOpen:
@@ -177,11 +185,14 @@ func (c *collector) pollRelay(ctx context.Context, relay roster.NodeID) {
 			case CallGathering:
 				if recordOpen(); time.Since(getGatherStartTime()) < gatherTimeout+releaseInterval {
 					c.recordProgress()
+					readTime = time.Now().Add(c.readDelay)
 				}
 			case CallClosed:
 				recordClosed()
 			}
-			request.Cursor = reply.Next
+			if reply.Next.BatchIndex != statusCursor.BatchIndex {
+				cursor = reply.Next
+			}
 			if newCellCount, err = c.addCells(reply.Cells); err != nil {
 				c.runtime.CountDrop("invalid_recovery_batch")
 				c.runtime.Logger.Warn("relay sent an invalid recovery batch", "relay", relay.Index, "height", c.header.Height, "error", err)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -66,6 +67,13 @@ func (j *job) getRoundAge(now time.Time) time.Duration {
 func (j *job) listCollectors(now time.Time) []roster.NodeID {
 	collectorCount := initialCollectorCount << (min(j.getRoundAge(now), roundDuration) / takeoverInterval)
 	return j.rankedNodes[:min(collectorCount, len(j.rankedNodes))]
+}
+
+// getReadDelay gives each earlier group of collectors deliveryDuration, because a long hold at the exits does not show that they have failed.
+// A block that takes longer to collect, or waits for its turn, leaves no time for that.
+func (j *job) getReadDelay(collector roster.NodeID) time.Duration {
+	takeoverCount := bits.Len(uint(slices.Index(j.rankedNodes, collector) / initialCollectorCount))
+	return time.Duration(takeoverCount) * max(0, deliveryDuration-j.takeoverDelay)
 }
 
 // addFailureReport reports whether enough of the round's collectors have failed to end it early.

@@ -107,6 +107,22 @@ func TestCallsOfAWaveOpenTogetherAfterAFewRoundTrips(t *testing.T) {
 	})
 }
 
+func TestLongHoldDoesNotMultiplyTheRebuilds(t *testing.T) {
+	storagetest.RunTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
+		block := cluster.NewBlock(1, 0)
+		cluster.RetainCells(block, 65)
+		cluster.Hub.SetConditions(transporttest.Conditions{Delay: 120 * time.Millisecond})
+		for relayIndex := range cluster.Relays {
+			cluster.GetPool(relayIndex).SetBacklog(1000)
+		}
+		cluster.OfferCertifiedHeader(block)
+		requireCustodyWithinDeadline(t, cluster, block, cluster.Storage...)
+		if count := cluster.SumMetric("dasnet_recovery_rebuilt_total", cluster.Storage...); count == 0 || count > 2 {
+			t.Errorf("%v storage nodes rebuilt the block, expected only the first two collectors", count)
+		}
+	})
+}
+
 func TestSlowHoldersOfACertifiedBlockCauseNoCall(t *testing.T) {
 	storagetest.RunTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
 		block := cluster.CertifyBlock(1)

@@ -190,6 +190,7 @@ func (r *Recoverer) startAttempt(ctx context.Context, entry *job, attempts *sync
 		entry.requestFetch(time.Now())
 		r.wakeScheduler()
 	})
+	attempt.readDelay = entry.getReadDelay(r.runtime.Self)
 	r.recentCollectors = appendBounded(r.recentCollectors, attempt, maxBitmapCount)
 	ctx, cancel := context.WithCancel(ctx)
 	entry.state, entry.cancelAttempt = StateCollecting, cancel
