@@ -1,7 +1,11 @@
 package transition_test
 
 import (
+	"context"
 	"errors"
+	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +15,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/epoch/epochtest"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/retrieval"
+	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/transport/chainsync"
 	"github.com/baltra/dasnet/light"
 )
@@ -104,6 +109,37 @@ func TestForgedOfferChangesNothing(t *testing.T) {
 			if (chainsync.State{Chain: other.Chain}).Offer(t.Context(), c.Dial, member.Address) || c.GetProcess(member).Host.Chain.GetProgress().LatestEpoch != 1 {
 				t.Errorf("the %s at %s has taken a forged link", member.Role, member.Address)
 			}
+		}
+	})
+}
+
+// Only one relay has the link. It has released the epoch, so it answers only on its port.
+func TestLinkOnThePortOfOneServerRefutesADenialWithoutAdministrators(t *testing.T) {
+	runTest(t, time.Hour, func(t *testing.T, c *clustertest.Cluster, _ []clustertest.Block) {
+		root := c.Chain.Root()
+		withoutAdministrators, err := roster.NewNetwork(root.GetParameters(), root.ListMembers())
+		c.RequireNoError(err)
+		confirmLatest := func() error {
+			fetcher := retrieval.NewChainFetcher(retrieval.ChainConfig{Chain: epoch.NewTracker(withoutAdministrators), Dial: c.Dial})
+			defer fetcher.Close()
+			_, err := fetcher.ConfirmLatest(t.Context())
+			return err
+		}
+		c.RequireNoError(confirmLatest())
+
+		relay := root.Relays[0]
+		linked, err := c.Chain.Extend(c.Certify(t, c.Propose(t, epochtest.Edit{Remove: []roster.NodeID{{Role: roster.RoleRelay}}, Add: []roster.Role{roster.RoleRelay}}), 100))
+		c.RequireNoError(err)
+		marker := c.GetProcess(relay).Host.GetReleaseMarkerPath(root)
+		c.Stop(relay)
+		c.RequireNoError(errors.Join(os.MkdirAll(filepath.Dir(marker), 0o700), os.WriteFile(marker, nil, 0o600)))
+		c.Configure = func(config *service.Config) {
+			config.Network = linked.ExportRoot()
+			config.Dial = func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }
+		}
+		c.Start(relay)
+		if err := confirmLatest(); !errors.Is(err, retrieval.ErrUnavailable) || !errors.Is(err, epoch.ErrUnapprovedLink) {
+			t.Errorf("the error is %v, expected ErrUnavailable and ErrUnapprovedLink", err)
 		}
 	})
 }
