@@ -3,8 +3,6 @@ package sampler
 import (
 	"testing"
 	"time"
-
-	"github.com/baltra/dasnet/internal/sampler/backlog"
 )
 
 // newPrunedDemandSimulation returns an on-demand node that has disconnected after finding height 7 pruned.
@@ -38,11 +36,14 @@ func TestPrunedDemandDoesNotPreventSampling(t *testing.T) {
 	s.requireStatus(s.published[6], StatusAvailable)
 }
 
-func TestPrunedDemandExpires(t *testing.T) {
+func TestPrunedHeightIsReportedUntilARequestFindsItRetained(t *testing.T) {
 	s := newPrunedDemandSimulation(t)
-	s.advanceClock(backlog.PrunedRequestLifetime)
+	s.advanceClock(time.Hour)
+	s.configureRelays(selectAll, func(relay *testRelay) { relay.prunedHeight = 0 })
 	s.RequestHeight(s.clock, 7)
-	if reason := s.GetVerdict(7).Reason; reason != reasonDisconnected {
-		t.Errorf("reason = %q after backlog.PrunedRequestLifetime, expected %q", reason, reasonDisconnected)
+	if reason := s.GetVerdict(7).Reason; reason != ReasonPruned {
+		t.Errorf("reason = %q after an hour, expected %q", reason, ReasonPruned)
 	}
+	s.advanceClock(10 * time.Second)
+	s.requireStatus(s.published[6], StatusAvailable)
 }

@@ -7,4 +7,6 @@ Fix: the node remembers the latest 256 requests that ended as pruned for 5 minut
 Only the reason uses this: a repeated request and a wait still ask the relays. Cost: a block that is renewed within those 5 minutes reads "unknown, pruned"
 until the node has reconnected. A client that polls less often than every 5 minutes still reads "not connected".
 
-Tests: `TestOnDemandNodeReportsAPrunedHeightToInfrequentRequests`, `TestPrunedDemandDoesNotPreventSampling`, `TestPrunedDemandExpires`.
+The 5 minutes were later removed. Every request replaces the remembered result once the node has reconnected, so the timer only kept infrequent clients from ever reading "pruned".
+
+Tests: `TestOnDemandNodeReportsAPrunedHeightToInfrequentRequests`, `TestPrunedDemandDoesNotPreventSampling`, `TestPrunedHeightIsReportedUntilARequestFindsItRetained`.

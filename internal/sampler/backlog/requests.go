@@ -17,8 +17,6 @@ import (
 const (
 	// RequestLifetime is how long a request stays in force. A caller that still waits repeats it sooner.
 	RequestLifetime = time.Minute
-	// PrunedRequestLifetime is how long an on-demand node remembers that a requested height was pruned.
-	PrunedRequestLifetime = 5 * RequestLifetime
 	// QueryRate, per second, keeps the queries for requested blocks below half of a relay's quota for one
 	// connection. Beyond that quota the entry would also delay the circuits for new blocks.
 	QueryRate, queryBurst = 5, 16
@@ -34,9 +32,9 @@ type requestTable struct {
 	// idleConnectionCount connections remain after that.
 	idleConnectionCount int
 	queryQuota          *rate.Limiter // nil before the first request.
-	// prunedRequests ended because their height was pruned. They outlive the connections, because an on-demand node answers
-	// a repeated request before it has reconnected. They affect only a verdict's reason, and expire by the wall clock.
-	prunedRequests []request
+	// prunedRequests are the heights whose latest request found them pruned. They outlive the connections, because an on-demand node answers
+	// a repeated request before it has reconnected. They affect only a verdict's reason.
+	prunedRequests []uint64
 }
 
 // request names a height, or a header if height is 0.
@@ -204,9 +202,9 @@ func (t *Tracker) updatePrunedRequest(height uint64) {
 	if height == 0 || !t.hasConnectionMajority() {
 		return
 	}
-	t.prunedRequests = slices.DeleteFunc(t.prunedRequests, func(r request) bool { return r.height == height })
+	t.prunedRequests = slices.DeleteFunc(t.prunedRequests, func(other uint64) bool { return other == height })
 	if t.isOnDemand && t.blocks.IsHeightPruned(height) {
-		t.prunedRequests = step.AppendBounded(t.prunedRequests, request{height: height, expiresAt: t.WallTime.Add(PrunedRequestLifetime)}, verdict.MaxRequestCount)
+		t.prunedRequests = step.AppendBounded(t.prunedRequests, height, verdict.MaxRequestCount)
 	}
 }
 
@@ -214,8 +212,7 @@ func (t *Tracker) hasConnectionMajority() bool {
 	return 2*t.connections.CountOpen() > t.connections.TargetCount
 }
 
-// IsReportedPruned is IsHeightPruned of the blocks, or its recent result for a request while too few connections are open to repeat it.
+// IsReportedPruned is IsHeightPruned of the blocks, or its latest result for a request while too few connections are open to repeat it.
 func (t *Tracker) IsReportedPruned(height uint64) bool {
-	isMatch := func(r request) bool { return r.height == height && t.WallTime.Before(r.expiresAt) }
-	return t.blocks.IsHeightPruned(height) || slices.ContainsFunc(t.prunedRequests, isMatch) && !t.hasConnectionMajority()
+	return t.blocks.IsHeightPruned(height) || slices.Contains(t.prunedRequests, height) && !t.hasConnectionMajority()
 }
