@@ -38,6 +38,7 @@ var (
 	modelLossRate    = flag.Float64("model.loss", 0, "probability that a relay's write is retransmitted")
 	modelCostFactor  = flag.Float64("model.cost", 1, "factor of all machines' costs")
 	modelHasOutliers = flag.Bool("model.outliers", false, "make the slowest machines three times as slow as the median")
+	modelStraggler   = flag.Float64("model.straggler", 1, "further factor of the slowest machine's costs")
 	modelFaultDelay  = flag.Duration("model.delay", 300*time.Millisecond, "time from a block's submission to a kill or a partition")
 )
 
@@ -196,6 +197,9 @@ func (m *model) startNodes() {
 		costFactor := *modelCostFactor * math.Exp(speedDeviation*quantile)
 		if *modelHasOutliers && len(m.machines)-rank <= (len(m.machines)+outlierRatio/2)/outlierRatio {
 			costFactor *= outlierFactor
+		}
+		if rank == len(m.machines)-1 {
+			costFactor *= *modelStraggler
 		}
 		m.machines[index].SetCostFactor(costFactor / float64(m.load.coreCount))
 		m.machines[index].SetLinkRate(m.load.bytesPerSecond)
