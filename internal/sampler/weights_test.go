@@ -24,14 +24,23 @@ func (s *simulation) setWeight(weight uint8, isSelected func(relayIndex int) boo
 	s.settleEvents()
 }
 
-func TestLowerWeightMovesNoOpenCircuit(t *testing.T) {
-	s := newSimulation(t, weightedRelayCount)
-	s.publishBlocks(1)
-	entryIndex, slow := s.getEntryIndex(), s.findCovering(0, 2)
-	s.opened = nil
-	s.setWeight(0, func(relayIndex int) bool { return relayIndex == slow.Exit || relayIndex == entryIndex })
-	if s.requireEntry(entryIndex); len(s.opened) != 0 {
-		t.Errorf("the node opened %d circuits, expected none", len(s.opened))
+func TestOnlyZeroWeightMovesAnOpenCircuit(t *testing.T) {
+	for weight, isMoved := range map[uint8]bool{0: true, 1: false} {
+		s := newSimulation(t, weightedRelayCount)
+		s.publishBlocks(1)
+		entryIndex, slow := s.getEntryIndex(), s.findCovering(0, 2)
+		usesSlowRelay := func(c testCircuit) bool { return c.Middle == slow.Exit || c.Exit == slow.Exit }
+		expectedCount := step.CountElements(s.listCircuits(), usesSlowRelay) * step.EncodePenalties(isMoved)
+		s.opened = nil
+		s.setWeight(weight, func(relayIndex int) bool { return relayIndex == slow.Exit || relayIndex == entryIndex })
+		if s.requireEntry(entryIndex); len(s.opened) != expectedCount || slices.ContainsFunc(s.listCircuits(), usesSlowRelay) == isMoved {
+			t.Errorf("weight %d: the node opened %d circuits, expected %d, and has %v", weight, len(s.opened), expectedCount, s.listCircuits())
+		}
+		for _, c := range s.opened {
+			if c.Heights.First < 2 {
+				t.Errorf("a new circuit covers %v, expected only heights above the head 1", c.Heights)
+			}
+		}
 	}
 }
 

@@ -70,6 +70,22 @@ func TestBlockThatAMinorityPushesExcludesNoRelay(t *testing.T) {
 	})
 }
 
+// Honest relays omit a withheld or mis-encoded block, which colluders may push.
+func TestLatePushOfAnUncertifiedBlockLowersNoWeight(t *testing.T) {
+	runInterceptedTest(t, func(t *testing.T, c *relaytest.Cluster, links *interceptor) {
+		client := connectRawClient(t, c, 0)
+		time.Sleep(2 * blockInterval)
+		c.StopNodes(c.Storage[:len(c.Storage)/2]...)
+		dropPushes(links, 5)
+		c.DisperseBlock(c.NewBlock(1, 0))
+		time.Sleep(2 * blockInterval)
+		if pushCount, head := len(links.stopDropping()), c.SumMetric("dasnet_ledger_joint_head", c.Relays...); pushCount == 0 || head != 0 {
+			t.Fatalf("%d pushes were dropped and the heads add up to %d, expected some and 0", pushCount, head)
+		}
+		requireZeroWeights(t, client)
+	})
+}
+
 func requireNoExclusion(t *testing.T, c *relaytest.Cluster, duration time.Duration) {
 	t.Helper()
 	for elapsed := time.Second; elapsed <= duration; elapsed += time.Second {

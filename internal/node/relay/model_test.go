@@ -308,7 +308,7 @@ func (m *model) reportSeconds(ctx context.Context) {
 			for column, value := range []int{
 				int(100 * (busyTime - busyTimes[index]) / period), int(100 * (uplinkTime - uplinkTimes[index]) / period),
 				int(writeCount - writeCounts[index]), int(monitor.GetStretch()),
-				monitor.GetTable().DownRelays.Count(), int(monitor.GetTable().Weights[index]),
+				monitor.GetTable().DownRelays.Count(), int(m.relays[(index+1)%len(m.relays)].GetMonitor().GetTable().Weights[index]),
 			} {
 				if !m.hasFault.Load() || !slices.Contains(m.failing, index) {
 					columns[column] = append(columns[column], value)

@@ -65,7 +65,7 @@ func TestOverAThirdOfTheRelaysShortenAProbeButFindNoRelayDownAlone(t *testing.T)
 				c.CertifyBlock(1)
 				time.Sleep(800 * time.Millisecond)
 				for index := range test.reporterCount {
-					report := relayproto.Heartbeat{Incarnation: 1, Weight: 16, SilentRelays: []byte{test.reported}}
+					report := relayproto.Heartbeat{Incarnation: 1, SilentRelays: []byte{test.reported}}
 					links.injectFrames(frame{index + 1, 0, relayproto.KindHeartbeat, relayproto.EncodeHeartbeat(report)})
 				}
 				time.Sleep(100 * time.Millisecond)

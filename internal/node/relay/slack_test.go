@@ -120,7 +120,7 @@ func keepConnected(t *testing.T, clients []*rawClient) {
 	}
 }
 
-func TestStragglerWithoutSlackKeepsItsCircuitsAndLowersItsWeight(t *testing.T) {
+func TestStragglerWithoutSlackKeepsItsCircuitsAndLosesItsWeight(t *testing.T) {
 	runOverloadTest(t, func(t *testing.T, c *relaytest.Cluster, network *overloadedNetwork) {
 		const subscriberCount = 40
 		slow, client := c.Relays[validPath.Exit], connectRawClient(t, c, 0)
@@ -143,8 +143,8 @@ func TestStragglerWithoutSlackKeepsItsCircuitsAndLowersItsWeight(t *testing.T) {
 				t.Errorf("the weights are %v, expected a lower one only for %v", weights, slow)
 			}
 		}
-		if count := c.SumMetric("dasnet_relay_clients", slow); len(weights) == 0 || count >= subscriberCount || count < subscriberCount/4 {
-			t.Errorf("the weights are %v, and %d of %d subscribers remain, expected a lower weight and a few dismissals", weights, count, subscriberCount)
+		if count := c.SumMetric("dasnet_relay_clients", slow); len(weights) == 0 || count != 0 {
+			t.Errorf("the weights are %v, and %d of %d subscribers remain, expected a lower weight and none", weights, count, subscriberCount)
 		}
 
 		network.deliverPushes(len(network.blocks), len(network.blocks))

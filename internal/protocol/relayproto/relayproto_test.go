@@ -34,7 +34,7 @@ var testFrames = map[string]struct {
 		newReencoder(func(data []byte) ([]Request, error) { return DecodeRequests(data, onion.ExitLayerSize) }, EncodeRequests),
 	},
 	"statuses":     {EncodeStatuses([]Status{{7, lightproto.CircuitEstablished}, {8, lightproto.CircuitLost}}), newReencoder(DecodeStatuses, EncodeStatuses)},
-	"heartbeat":    {EncodeHeartbeat(Heartbeat{5, true, 1, 60, 40, 12, 7000, 9000, []byte{6}}), newReencoder(DecodeHeartbeat, EncodeHeartbeat)},
+	"heartbeat":    {EncodeHeartbeat(Heartbeat{5, true, 1, 60, 40, 7000, 9000, []byte{6}, []byte{8}}), newReencoder(DecodeHeartbeat, EncodeHeartbeat)},
 	"preparations": {EncodePreparations([]onion.Preparation{{4}}), newReencoder(DecodePreparations, EncodePreparations)},
 	"closes":       {EncodeCloses([]uint64{7, 9}), newReencoder(DecodeCloses, EncodeCloses)},
 	"keys":         {EncodeKeys([]onion.EncapsulatedKey{{4}}), newReencoder(DecodeKeys, EncodeKeys)},

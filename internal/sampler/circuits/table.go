@@ -45,6 +45,8 @@ type circuit struct {
 	discardedHeight uint64
 	// hadDownExit is set if the node had no better exit when it drew the path.
 	hadDownExit bool
+	// hadZeroWeight is set if the node had no better middle or exit. isDraining is set once either has lost its weight.
+	hadZeroWeight, isDraining bool
 }
 
 func (c *circuit) getHeightBit(height uint64) uint32 { return 1 << (height - c.Heights.First) }
@@ -63,6 +65,7 @@ func New(environment *step.Environment, table *connections.Table, blocks *verdic
 // Advance opens and closes circuits. It requires an entry.
 func (t *Table) Advance() {
 	t.closeLostCircuits()
+	t.drainCircuits()
 	t.maintainCoverage()
 	t.renewCircuits()
 }
@@ -118,7 +121,7 @@ func (t *Table) openCircuit(plan plan) {
 	c := &circuit{id: t.lastCircuitID, openedAt: t.Now, isRenewal: plan.isRenewal}
 	c.Subscription = t.Secret.NewSubscription(plan.class, plan.HeightRange)
 	c.Path = t.DrawPath(c.Subscription, plan.isRenewal)
-	c.hadDownExit = t.failover.IsDown(c.Exit)
+	c.hadDownExit, c.hadZeroWeight = t.failover.IsDown(c.Exit), t.hasZeroWeight(c)
 	c.Validity = onion.Validity{IssueHeight: t.blocks.EstimateHead(), Incarnation: t.failover.Incarnations()[c.Middle]}
 	open := &lightproto.Open{Route: lightproto.Route{CircuitID: c.id, MiddleIndex: c.Middle, Heights: c.Heights}}
 	open.Layer, c.keys = c.Seal(t.Network, t.takeKey(c, &t.middleKeys, c.Middle), t.takeKey(c, &t.exitKeys, c.Exit))

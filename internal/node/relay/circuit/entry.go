@@ -85,6 +85,9 @@ func (e *entry) CheckDeadlines(now rounds.Time) (hasDeadline bool) {
 	if e.notices.isDue(now) {
 		e.sendNotices()
 	}
+	if !e.notices.isPending && e.hasNewWeights() {
+		e.updateHints()
+	}
 	e.checkUnflushed(now)
 	if check.lowestPushedHeight > 0 {
 		e.reportDelivery(now, check.lowestPushedHeight-1)
@@ -124,9 +127,6 @@ func (e *entry) QueueFrames(s *rounds.Step) {
 	e.middles.handleTick(func(c *entryCircuit) { e.endCircuit(c, lightproto.CircuitLost) })
 	e.middles.queueRequests(math.MaxUint64)
 	e.announceScheduled()
-	if !e.notices.isPending && e.hasNewWeights() && e.weightQuota.Allow() {
-		e.updateHints()
-	}
 	for s := range e.subscribers {
 		e.sendBundles(s, e.lacksCertificate)
 	}

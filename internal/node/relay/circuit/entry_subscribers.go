@@ -19,8 +19,8 @@ const (
 	// An entry reports lost circuits and admits subscribers once no circuit or relay has been lost for noticeDelay,
 	// or after maxNoticeDelay. Relays that fail together then cost a light node one round of circuits.
 	noticeDelay, maxNoticeDelay = 100 * time.Millisecond, 500 * time.Millisecond
-	// Hints that differ only in weights join the next write once one has changed by weightStep, at most once per weightInterval.
-	weightStep, weightInterval = 4, 16 * time.Second
+	// Hints that differ only in weights join the next write at once if one has fallen, and otherwise at most once per weightInterval.
+	weightInterval = 16 * time.Second
 	// minDepartureCount is the least number of disconnected nodes whose circuits are closed together.
 	minDepartureCount = 64
 )
@@ -113,14 +113,15 @@ func (e *entry) closeDepartedCircuits() {
 	e.departures = nil
 }
 
+// hasNewWeights needs no quota for a decrease, which the slow rise of a weight bounds.
 func (e *entry) hasNewWeights() bool {
 	weights := e.Monitor.GetTable().Weights
 	for relayIndex, hinted := range e.hintedWeights {
-		if weight := weights[relayIndex]; max(weight, hinted)-min(weight, hinted) >= weightStep || weight > hinted && weight == lightproto.FullWeight {
+		if weights[relayIndex] < hinted {
 			return true
 		}
 	}
-	return false
+	return e.hintedWeights != nil && !slices.Equal(weights, e.hintedWeights) && e.weightQuota.Allow()
 }
 
 // updateHints queues changed hints for each subscriber's next write.

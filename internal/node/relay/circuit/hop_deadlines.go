@@ -52,12 +52,14 @@ func (h *hop[Owner]) checkMiss(nextIndex int, d deadline, isPush bool, now round
 	return isMissed
 }
 
-// getStallMargin bounds, at an entry, the margin of the middle's own link to any exit too.
+// getStallMargin is at least that of the median link, because a new circuit through other relays takes as long as several of their
+// round trips, however near this peer is. It bounds, at an entry, the margin of the middle's own link to any exit too.
 func (h *hop[Owner]) getStallMargin(nextIndex int) time.Duration {
+	margin := max(h.Monitor.GetStallMargin(nextIndex), h.Monitor.GetMedianStallMargin())
 	if h.requestKind == entryHop.requestKind {
-		return h.Monitor.GetStallMargin(nextIndex) + h.Monitor.GetMaxStallMargin()
+		return margin + h.Monitor.GetMaxStallMargin()
 	}
-	return h.Monitor.GetStallMargin(nextIndex)
+	return margin
 }
 
 // checkDeadlines ends the replies that have missed their deadline. None runs while most relays are late.

@@ -51,6 +51,8 @@ type middle struct {
 	pools   []*replyPool // In ascending order of height.
 	// headerHeight is the highest height of a known header, up to mixHeightCount above the head.
 	headerHeight uint64
+	// headerTimes holds the arrival of the newest headers, by height modulo its length.
+	headerTimes [onion.SpanLength]time.Time
 	// pushedHeights holds the height of each exit's latest push.
 	pushedHeights []uint64
 	// closedGroup identifies the last batch of closes.
@@ -101,7 +103,7 @@ func (m *middle) handleRecord(record ledger.Record) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if height > m.headerHeight {
-		m.headerHeight = height
+		m.headerHeight, m.headerTimes[height%onion.SpanLength] = height, time.Now()
 		m.Rounds.RequestStep()
 	}
 	if catalog.IsSampled(record) {
@@ -123,6 +125,7 @@ func (m *middle) CheckDeadlines(now rounds.Time) (hasDeadline bool) {
 			m.checkHold(pool, now)
 		}
 		check.hasDeadline = m.checkPushes(pool, now) || pool.isHeld || check.hasDeadline
+		check.hasDeadline = m.ratePushes(pool, now) || check.hasDeadline
 	}
 	return check.hasDeadline
 }

@@ -35,7 +35,11 @@ type replyPool struct {
 	// pushes dates the pushes of a certified block. lateExits holds the exits that may yet miss that deadline.
 	pushes    deadline
 	lateExits []int
-	hasQuorum bool
+	// hasQuorum is set once half of the exits have pushed, quorumDuration after the header. The next check dates that as quorumAt.
+	hasQuorum      bool
+	quorumDuration time.Duration
+	quorumAt       rounds.Time
+	isRated        bool
 }
 
 func (m *middle) getPool(key blockKey) *replyPool {
@@ -54,18 +58,17 @@ func (m *middle) getPool(key blockKey) *replyPool {
 // addPush notes an exit's first push of a block. batch is nil if it has no replies.
 func (m *middle) addPush(pool *replyPool, exitIndex int, batch *replyBatch) {
 	pool.hasPushed[exitIndex], m.pushedHeights[exitIndex] = true, pool.height
-	m.Monitor.RecordPush(exitIndex, pool.height)
 	if batch != nil && !pool.isHeld {
 		pool.isHeld, pool.heldAt, pool.mostlyPushedAt = true, 0, 0
 		m.Rounds.WakeUp()
 	}
 	m.addBatch(pool, batch)
-	if pool.isHeld && m.countMissingPushes(pool) == 0 {
+	if pool.isHeld && !m.awaitsPushes(pool) {
 		m.releasePool(pool)
 	}
 	if !pool.hasQuorum && m.hasMostPushes(pool) {
-		pool.hasQuorum = true
-		m.Monitor.RecordPushQuorum(pool.height, pool.hasPushed)
+		pool.hasQuorum, pool.quorumDuration = true, time.Since(m.headerTimes[pool.height%onion.SpanLength])
+		m.Monitor.RecordPushQuorum(pool.height)
 		m.Rounds.WakeUp()
 	}
 }
@@ -91,6 +94,16 @@ func (m *middle) countMissingPushes(pool *replyPool) (count int) {
 		}
 	}
 	return count
+}
+
+// awaitsPushes ignores the exits without a weight, whose circuits light nodes have drained.
+func (m *middle) awaitsPushes(pool *replyPool) bool {
+	for exitIndex, weight := range m.Monitor.GetTable().Weights {
+		if weight > 0 && !pool.hasPushed[exitIndex] && m.Monitor.IsPeerUp(exitIndex) {
+			return true
+		}
+	}
+	return false
 }
 
 func (m *middle) hasMostPushes(pool *replyPool) bool {
@@ -142,7 +155,7 @@ func (m *middle) checkHold(pool *replyPool, now rounds.Time) {
 		}
 		return since != 0 && now-since >= timeout
 	}
-	if hasPassed(pool.heldAt, holdTimeout, true) || hasPassed(pool.mostlyPushedAt, stragglerTimeout, pool.wasReleased) || m.countMissingPushes(pool) == 0 {
+	if hasPassed(pool.heldAt, holdTimeout, true) || hasPassed(pool.mostlyPushedAt, stragglerTimeout, pool.wasReleased) || !m.awaitsPushes(pool) {
 		m.releasePool(pool)
 	}
 }
@@ -156,7 +169,6 @@ func (m *middle) checkPushes(pool *replyPool, now rounds.Time) (hasDeadline bool
 			return false
 		}
 		pool.pushes = deadline{dueAt: block.certifiedAt, quorumAt: now}
-		m.Monitor.RecordCertifiedBlock(pool.height)
 		for exitIndex, hasPushed := range pool.hasPushed {
 			if !hasPushed && m.Monitor.IsSettled(exitIndex) {
 				pool.lateExits = append(pool.lateExits, exitIndex)
@@ -168,6 +180,21 @@ func (m *middle) checkPushes(pool *replyPool, now rounds.Time) (hasDeadline bool
 		return pool.hasPushed[exitIndex] || m.exits.checkMiss(exitIndex, pool.pushes, true, now)
 	})
 	return hasDeadline
+}
+
+// ratePushes waits for the certificate, because honest relays omit a mis-encoded or withheld block, which colluders may push.
+func (m *middle) ratePushes(pool *replyPool, now rounds.Time) (hasDeadline bool) {
+	if !pool.hasQuorum || pool.isRated {
+		return false
+	}
+	pool.quorumAt = cmp.Or(pool.quorumAt, now)
+	if pool.pushes.quorumAt == 0 {
+		return false
+	}
+	if pool.isRated = now-pool.quorumAt >= m.Monitor.GetTrailingLag(pool.quorumDuration) || m.countMissingPushes(pool) == 0; pool.isRated {
+		m.Monitor.RatePushes(pool.hasPushed, pool.quorumDuration)
+	}
+	return !pool.isRated
 }
 
 // queuePools sends the released replies, from the lowest height up. A pool outlives them while further pushes may come.

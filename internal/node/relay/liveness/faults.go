@@ -15,17 +15,17 @@ const (
 	firstExclusion, minExclusion, maxExclusion = 6 * time.Second, time.Minute, 16 * time.Minute
 	// A repeated exclusion also lasts until no push has trailed for returnDelay.
 	returnDelay = 16 * time.Second
-	// An exclusion for trailing starts trailingDelay after the push, when that block no longer needs the peer.
-	trailingDelay = time.Second
 	// faultDuration is the time within which several symptoms count as one fault.
 	faultDuration = 1550 * time.Millisecond
-	// maxLoadAfterExclusion is the load up to which the other relays take over from one that only trails.
+	// maxLoadAfterExclusion is the load up to which the other relays take over the subscribers of an excluded one.
 	maxLoadAfterExclusion = 70
+	// cancelledWeight is the highest weight of a peer whose exclusion the limit has cancelled.
+	cancelledWeight = 4
 )
 
 // faultHistory is the part of peerState that outlives a link.
 type faultHistory struct {
-	// cancelledUntil is the end of an exclusion that the limit has cancelled. The peer has relayproto.MinWeight instead.
+	// cancelledUntil is the end of an exclusion that the limit has cancelled. The peer has cancelledWeight instead.
 	excludedUntil, cancelledUntil rounds.Time
 	// isReplaceable is set if the other relays had the slack for the peer's subscribers when it missed the deadline that excludes it.
 	isReplaceable bool
@@ -80,7 +80,7 @@ func (p *peerState) getRating() relayproto.Rating {
 	if p.incarnation != 0 && (p.isExcludedAgain() || p.excludedUntil != 0 && p.isReplaceable) {
 		return relayproto.RatingExcluded
 	}
-	if p.pushes.isTrailing() {
+	if p.incarnation != 0 && p.getWeight() == 0 {
 		return relayproto.RatingTrailing
 	}
 	return relayproto.RatingTimely
@@ -99,27 +99,6 @@ func (m *Monitor) RecordMiss(relayIndex int) {
 			state.probe.deadline = m.now
 		}
 	}
-}
-
-// checkFaults excludes a peer whose pushes of two consecutive blocks have trailed, if the others have the slack to replace it.
-// Such a peer meets most deadlines, but delays many verdicts.
-func (m *Monitor) checkFaults() (hasDeadline bool) {
-	for index := range m.relays {
-		state := &m.relays[index]
-		state.expireFaults(m.now)
-		switch pushes := &state.pushes; {
-		case !pushes.isExclusionDue:
-		case state.isExcludedAgain() || !m.canReplace(state):
-			pushes.isExclusionDue = false
-		case time.Since(pushes.measuredAt) < trailingDelay:
-			hasDeadline = true
-		default:
-			m.links.Runtime.Logger.Warn("excluding a relay whose pushes trail", "relay", index, "load", m.peakLoad.Load())
-			state.startExclusion(m.now, max(state.nextExclusion, minExclusion))
-			pushes.isExclusionDue = false
-		}
-	}
-	return hasDeadline
 }
 
 // canReplace assumes that the measured load does not yet include that of any relay that is down.

@@ -1,8 +1,8 @@
 // Package liveness decides which relays carry circuits, and moves load only into measured slack.
 //
 // A peer is down while its link is closed, and from an unanswered probe until its next heartbeat. It is excluded
-// for a while if it trails half of the relays by more than a timeout. Those timeouts grow with the other relays'
-// load. Without that slack, a relay that keeps trailing lowers its weight, and loses circuits at their renewal and a few subscribers per tick.
+// for a while if it trails half of the relays by more than a timeout. Those timeouts grow with the other relays' load.
+// A peer whose push trails by less at over a third of the relays loses its weight, so this relay's subscribers move their circuits from the next height on.
 package liveness
 
 import (
@@ -40,6 +40,9 @@ type Monitor struct {
 	table       atomic.Pointer[Table]
 	// networkLoad counts any cause, and networkCPULoad only busy cores. peakLoad follows networkLoad upward at once, and downward slowly.
 	networkLoad, networkCPULoad, peakLoad atomic.Int32
+	medianStallMargin, maxStallMargin     atomic.Int64
+	// trailingRelays holds the wire.Bitmap of the peers whose last push trailed.
+	trailingRelays atomic.Value
 	// These are indexed by relay.
 	isProbeDue []atomic.Bool
 	roundTrips []roundTripMeter
@@ -53,8 +56,8 @@ type Monitor struct {
 	period blockPeriod
 	// decayingLoad is peakLoad with its fraction.
 	decayingLoad float64
-	// pushQuorumAt dates the last block whose pushes were timed.
-	pushQuorumAt time.Time
+	// undecidedIndices holds the elements of trailingRelays that too few other relays have reported so far.
+	undecidedIndices []int
 }
 
 // Table is an immutable view of the relays. Its slices are indexed by relay.
@@ -74,12 +77,15 @@ func (t *Table) countUndecided() int { return t.suspectedRelays.Count() - t.sile
 
 type peerState struct {
 	// These are from the peer's heartbeats. incarnation is 0 until the link's first one.
-	incarnation   onion.Incarnation
-	ratingOfSelf  relayproto.Rating
-	load, cpuLoad int
-	silentRelays  wire.Bitmap
-	// weight rises only by weightIncrement, whatever the peer asks for.
+	incarnation                  onion.Incarnation
+	ratingOfSelf                 relayproto.Rating
+	load, cpuLoad                int
+	silentRelays, trailingRelays wire.Bitmap
+
+	// weight is the peer's share of the circuits of this relay's subscribers.
 	weight float64
+	// trailingSince is 0 unless the last push trailed, and dates the first of the consecutive ones that did.
+	trailingSince rounds.Time
 
 	// firstHeardAt and heardAt are the times of the first frame since the peer was down, and of the last.
 	firstHeardAt, heardAt rounds.Time
@@ -87,7 +93,6 @@ type peerState struct {
 	inStepAt rounds.Time
 	probe    probe
 	isSilent bool
-	pushes   pushTiming
 	faultHistory
 }
 
@@ -113,8 +118,8 @@ func NewMonitor(links *peers.Links) *Monitor {
 	})
 	links.RegisterGauge("dasnet_relay_peers_unhealthy", "Relays that this relay finds down or slow.", func() int { return m.GetTable().DownRelays.Count() })
 	links.RegisterGauge("dasnet_relay_load_percent", "Share of recent time in which this relay had no slack.", m.meter.getLoad)
-	links.RegisterGauge("dasnet_relay_weight", "Share of new circuits that this relay asks for; 16 unless it trails.", func() int {
-		return int(m.GetTable().Weights[selfIndex])
+	links.RegisterGauge("dasnet_relay_peers_trailing", "Relays that have a reduced weight at this relay because their pushes trailed.", func() int {
+		return len(slices.DeleteFunc(slices.Clone(m.GetTable().Weights), func(weight uint8) bool { return weight == lightproto.FullWeight }))
 	})
 	return m
 }
@@ -213,10 +218,7 @@ func (m *Monitor) buildTable() *Table {
 		state := &m.relays[index]
 		table.Weights[index], table.ratings[index] = lightproto.FullWeight, state.getRating()
 		if state.isUp() {
-			table.Incarnations[index], table.Weights[index] = state.incarnation, uint8(state.weight)
-			if state.cancelledUntil != 0 {
-				table.Weights[index] = relayproto.MinWeight
-			}
+			table.Incarnations[index], table.Weights[index] = state.incarnation, state.getWeight()
 		} else {
 			down = append(down, index)
 		}
@@ -236,10 +238,11 @@ func (m *Monitor) buildTable() *Table {
 // EncodeHeartbeat returns the heartbeat for the next write to a relay.
 func (m *Monitor) EncodeHeartbeat(relayIndex int) []byte {
 	table, clock := m.GetTable(), m.readClock()
+	trailingRelays, _ := m.trailingRelays.Load().(wire.Bitmap)
 	return relayproto.EncodeHeartbeat(relayproto.Heartbeat{
 		Incarnation: m.incarnation, IsProbe: m.isProbeDue[relayIndex].Swap(false), Rating: table.ratings[relayIndex],
-		Load: uint8(m.meter.getLoad()), CPULoad: uint8(m.meter.getCPULoad()), Weight: table.Weights[m.links.Runtime.Self.Index],
-		SentAt: clock, Echo: m.roundTrips[relayIndex].getEcho(clock), SilentRelays: table.suspectedRelays,
+		Load: uint8(m.meter.getLoad()), CPULoad: uint8(m.meter.getCPULoad()),
+		SentAt: clock, Echo: m.roundTrips[relayIndex].getEcho(clock), SilentRelays: table.suspectedRelays, TrailingRelays: trailingRelays,
 	})
 }
 
@@ -258,9 +261,9 @@ func (m *Monitor) handleHeartbeat(relayIndex int, heartbeat relayproto.Heartbeat
 		state.startLink(m.now, heartbeat.Incarnation)
 	}
 	state.load, state.cpuLoad = int(heartbeat.Load), int(heartbeat.CPULoad)
-	state.ratingOfSelf, state.weight, state.isSilent = heartbeat.Rating, min(state.weight, float64(heartbeat.Weight)), false
+	state.ratingOfSelf, state.isSilent = heartbeat.Rating, false
 	needsAnswer := heartbeat.IsProbe && state.probe.deadline == 0 // Probes that cross answer each other.
-	state.silentRelays, state.probe = heartbeat.SilentRelays, probe{}
+	state.silentRelays, state.trailingRelays, state.probe = heartbeat.SilentRelays, heartbeat.TrailingRelays, probe{}
 	m.mutex.Unlock()
 	if needsAnswer {
 		m.links.Rounds.WriteFrames(relayIndex) // The delay of a step would count toward the probe's timeout.
@@ -281,7 +284,11 @@ func (m *Monitor) CheckDeadlines(now rounds.Time) (hasDeadline bool) {
 			}
 		}
 		isWatching, isProbing := m.startProbes(), m.expireProbes()
-		hasDeadline = m.checkFaults() || isWatching || isProbing
+		hasDeadline = isWatching || isProbing
+		for index := range m.relays {
+			m.relays[index].expireFaults(now)
+		}
+		m.clearWeights()
 	})
 	return hasDeadline
 }
@@ -291,8 +298,9 @@ func (m *Monitor) QueueFrames(s *rounds.Step) {
 	if !s.IsTick {
 		return
 	}
-	var dismissedShare float64
-	if m.update(func() { dismissedShare = m.adjustWeights() }); dismissedShare > 0 {
-		m.dismiss(dismissedShare)
+	m.updateStallMargins()
+	var share float64
+	if m.update(func() { share = m.raiseWeights() }); share > 0 {
+		m.dismiss(share)
 	}
 }

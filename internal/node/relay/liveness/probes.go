@@ -40,6 +40,13 @@ func (m *Monitor) setBlockPeriod(height uint64, duration time.Duration) {
 	}
 }
 
+// RecordPushQuorum follows the pushes of a block by half of the relays.
+func (m *Monitor) RecordPushQuorum(height uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.setBlockPeriod(height, maxBlockDuration)
+}
+
 // RecordDelivery follows the last reply of a block at this entry. An entry that fails after its last frame misses no deadline,
 // although its subscribers may lack the block. Finding it costs a write per peer, so only a relay with slack does.
 func (m *Monitor) RecordDelivery(height uint64) {
@@ -126,7 +133,7 @@ func (m *Monitor) expireProbes() (isProbing bool) {
 			m.links.Runtime.Logger.Warn("a relay is silent", "relay", index, "is_reported", !isProbed || m.now < state.probe.deadline)
 			m.addFailoverLoad(state)
 			state.recordFault(m.now, 0)
-			state.probe, state.isSilent, state.pushes = probe{}, true, pushTiming{}
+			state.probe, state.isSilent = probe{}, true
 		case isProbed && m.now >= max(state.probe.suspectAt, state.probe.sentAt+minTimeout):
 			state.probe.isSuspected = true
 		}

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -63,10 +64,20 @@ func (m *Monitor) GetStallMargin(relayIndex int) time.Duration {
 	return stallRoundTripCount * m.roundTrips[relayIndex].getRoundTrip()
 }
 
-// GetMaxStallMargin returns the highest GetStallMargin.
-func (m *Monitor) GetMaxStallMargin() (margin time.Duration) {
-	for relayIndex := range m.roundTrips {
-		margin = max(margin, m.GetStallMargin(relayIndex))
+// GetMedianStallMargin returns the median GetStallMargin at the last tick.
+func (m *Monitor) GetMedianStallMargin() time.Duration {
+	return time.Duration(m.medianStallMargin.Load())
+}
+
+// GetMaxStallMargin returns the highest GetStallMargin at the last tick.
+func (m *Monitor) GetMaxStallMargin() time.Duration { return time.Duration(m.maxStallMargin.Load()) }
+
+func (m *Monitor) updateStallMargins() {
+	margins := make([]time.Duration, len(m.roundTrips))
+	for relayIndex := range margins {
+		margins[relayIndex] = m.GetStallMargin(relayIndex)
 	}
-	return margin
+	slices.Sort(margins)
+	m.medianStallMargin.Store(int64(margins[len(margins)/2]))
+	m.maxStallMargin.Store(int64(margins[len(margins)-1]))
 }

@@ -1,36 +1,104 @@
 package liveness
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
+	"github.com/baltra/dasnet/internal/base/wire"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
 )
 
-// In each tick the weight falls by weightDecrement while half of the relays rate this one as trailing, and otherwise rises by weightIncrement.
-const weightDecrement, weightIncrement = 0.5, 1.0 / 8
+const (
+	// A push trails if it follows those of half of the relays by minTrailingLag plus a round trip, and by trailingRatio of the time that those took.
+	minTrailingLag, trailingRatio = 250 * time.Millisecond, 0.7
+	// A block shows slow relays only if at most one push in outlierRatio trails. In a burst, every relay below the median speed trails.
+	outlierRatio = 6
+	// New circuits add to a backlog, which a block is in if its pushes took over maxQuorumDuration. A peer must then have trailed for lastingDuration.
+	maxQuorumDuration, lastingDuration = 1250 * time.Millisecond, 12 * time.Second
+	// A cleared weight rises by weightIncrement per tick, but light nodes see only multiples of weightStep: one step every two minutes.
+	weightIncrement, weightStep = 1.0 / 8, 8
+	// dismissedShare of its subscribers leave in each tick between two blocks while half of the relays give a relay no weight.
+	dismissedShare = 1.0 / 2
+)
 
-// adjustWeights returns the share of this relay's subscribers that it must dismiss in this tick.
-// The producer can cause lateness, and must not raise any relay's share above lightproto.MaxShareRatio by it.
-func (m *Monitor) adjustWeights() (dismissedShare float64) {
-	self, rating := &m.relays[m.links.Runtime.Self.Index], m.findOwnRating()
-	upCount, weightSum, previous := 0, 0, self.weight
+// GetTrailingLag returns the lag from which a push trails, for a block that half of the relays pushed quorumDuration after its header.
+func (m *Monitor) GetTrailingLag(quorumDuration time.Duration) time.Duration {
+	return max(minTrailingLag+m.GetMaxStallMargin()/stallRoundTripCount, time.Duration(trailingRatio*float64(quorumDuration)))
+}
+
+// RatePushes follows a certified block whose missing pushes trail. The next heartbeats report their senders.
+func (m *Monitor) RatePushes(hasPushed []bool, quorumDuration time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	isBacklogged := quorumDuration > maxQuorumDuration || m.meter.isBacklogged.Load()
+	trailingCount := 0
+	m.undecidedIndices = nil
 	for index := range m.relays {
 		state := &m.relays[index]
-		if state.isUp() {
-			upCount, weightSum = upCount+1, weightSum+int(state.weight)
+		if hasPushed[index] || state.isSilent || !m.isConnectedForLong(state) {
+			state.trailingSince = 0
+			continue
 		}
-		if state != self || rating == relayproto.RatingTimely {
-			state.weight = min(state.weight+weightIncrement, lightproto.FullWeight)
+		trailingCount, state.trailingSince = trailingCount+1, cmp.Or(state.trailingSince, m.now)
+		if state.isExcludedAgain() {
+			state.excludedUntil = max(state.excludedUntil, m.now+returnDelay)
+		}
+		if !isBacklogged || m.now-state.trailingSince >= lastingDuration {
+			m.undecidedIndices = append(m.undecidedIndices, index)
 		}
 	}
-	if rating != relayproto.RatingTimely && float64(weightSum-1)*lightproto.MaxShareRatio >= float64(upCount*lightproto.FullWeight) {
-		self.weight = max(self.weight-weightDecrement, relayproto.MinWeight)
+	var reported wire.Bitmap
+	if trailingCount > len(m.relays)/outlierRatio {
+		m.undecidedIndices = nil
+	} else if len(m.undecidedIndices) > 0 {
+		reported = wire.NewBitmap(len(m.relays), m.undecidedIndices)
 	}
-	if rating == relayproto.RatingExcluded {
+	m.trailingRelays.Store(reported)
+}
+
+// clearWeights clears those of the peers whose last push trailed here and at over a third of the relays. One link is no evidence, and a
+// busy relay reads its links unevenly. The producer can cause lateness, and must not raise any relay's share above lightproto.MaxShareRatio by it.
+func (m *Monitor) clearWeights() {
+	m.undecidedIndices = slices.DeleteFunc(m.undecidedIndices, func(relayIndex int) bool {
+		reportCount, spareWeight := 1, 0.0
+		for index := range m.relays {
+			if state := &m.relays[index]; state.isUp() {
+				spareWeight += float64(state.getWeight()) - lightproto.FullWeight/lightproto.MaxShareRatio
+				if state.trailingRelays.Has(relayIndex) {
+					reportCount++
+				}
+			}
+		}
+		state, isAgreed := &m.relays[relayIndex], reportCount > len(m.relays)/3
+		if isAgreed && (state.getWeight() == 0 || float64(state.getWeight()) <= spareWeight) {
+			state.weight = 0
+		}
+		return isAgreed
+	})
+}
+
+func (p *peerState) getWeight() uint8 {
+	weight := uint8(p.weight) / weightStep * weightStep
+	if p.cancelledUntil != 0 {
+		return min(weight, cancelledWeight)
+	}
+	return weight
+}
+
+// raiseWeights returns the share of this relay's subscribers that it must dismiss in this tick. During a block, they would request its samples again.
+func (m *Monitor) raiseWeights() (share float64) {
+	for index := range m.relays {
+		m.relays[index].weight = min(m.relays[index].weight+weightIncrement, lightproto.FullWeight)
+	}
+	switch rating := m.findOwnRating(); {
+	case rating == relayproto.RatingExcluded:
 		return 1
+	case rating == relayproto.RatingTrailing && m.now >= m.period.endsAt:
+		return dismissedShare
 	}
-	return max(0, 1-self.weight/previous)
+	return 0
 }
 
 // findOwnRating returns the worst rating that half of the relays give this one, at least.
