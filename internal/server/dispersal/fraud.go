@@ -17,11 +17,14 @@ import (
 )
 
 // announceFraud notifies every relay, because light nodes wait for them. Storage
-// nodes learn of the proof from its finder or by gossip.
-func (r *Replica) announceFraud(hash header.Hash, source admission.Origin) {
-	storageCount := peerset.GossipFanout
-	if source == admission.OriginLocal {
+// nodes learn of the proof by gossip, and from its finder if their votes can still replace it.
+func (r *Replica) announceFraud(record ledger.Record, source admission.Origin) {
+	hash, storageCount := record.Header.Hash(), peerset.GossipFanout
+	if source == admission.OriginLocal && record.Certificate == nil {
 		storageCount = len(r.peers.Storage)
+	} else if source == admission.OriginLocal {
+		// The relays ask the finder at the same time as its light nodes. Their copies bypass the pacer, so it must leave room for them.
+		r.runtime.GetPacer().ReserveSustained(len(r.peers.Relays) * r.ledger.GetFraudProofSize(hash))
 	}
 	recipients := append(r.peers.SampleConnected(r.peers.Relays, len(r.peers.Relays)), r.peers.SampleConnected(r.peers.Storage, storageCount)...)
 	r.peers.SendControl(recipients, dispersalproto.KindFraudNotice, dispersalproto.EncodeHash(hash))

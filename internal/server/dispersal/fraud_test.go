@@ -11,8 +11,10 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/dispersalproto"
 	"github.com/baltra/dasnet/internal/server/headersync"
+	"github.com/baltra/dasnet/internal/server/peerset"
 	"github.com/baltra/dasnet/internal/server/service/servicetest"
 	"github.com/baltra/dasnet/internal/square"
+	"github.com/baltra/dasnet/internal/transport/transporttest"
 )
 
 // newCorruptBlock returns a block whose square has one wrong cell.
@@ -97,6 +99,32 @@ func TestFraudProofOfOneRelayReachesEveryHonestServer(t *testing.T) {
 				})
 				c.waitForNodes("rejected", 10*time.Second, block.isRejectedBy)
 			})
+		})
+	}
+}
+
+func TestFinderServesAllStorageNodesOnlyIfTheBlockHasNoStorageCertificate(t *testing.T) {
+	const storageCount, delay = 24, 50 * time.Millisecond
+	for isCertified, expectedCount := range map[bool]int{false: storageCount, true: peerset.GossipFanout} {
+		runCluster(t, storageCount, func(t *testing.T, c *cluster) {
+			block, finder := c.newCorruptBlock(1, 1, 2), c.nodes[len(c.nodes)-1]
+			if isCertified {
+				_, _, err := finder.ledger.Merge(c.certifyHeader(block.header), nil)
+				requireNoError(t, err)
+			}
+			c.hub.SetConditions(transporttest.Conditions{Delay: delay})
+			finder.PublishFraud(block.header, block.findFraudProof(t))
+			time.Sleep(4 * delay) // A notice, a request and the proof take three delays.
+			counts := map[roster.Role]int{}
+			for _, n := range c.nodes {
+				if block.isRejectedBy(n) {
+					counts[n.runtime.Self.Role]++
+				}
+			}
+			if counts[roster.RoleStorage] != expectedCount || counts[roster.RoleRelay] != len(c.network.Relays) {
+				t.Errorf("isCertified %t: rejections %v, expected %d storage nodes and all relays", isCertified, counts, expectedCount)
+			}
+			c.waitForNodes("rejected", 10*time.Second, block.isRejectedBy)
 		})
 	}
 }

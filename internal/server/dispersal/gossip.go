@@ -56,7 +56,7 @@ func (r *Replica) storeCandidate(c admission.Candidate) (ledger.Record, ledger.F
 
 func (r *Replica) forwardFacts(record ledger.Record, added ledger.Flags, source admission.Origin) {
 	if added.Has(ledger.FlagRejected) {
-		r.announceFraud(record.Header.Hash(), source)
+		r.announceFraud(record, source)
 		return
 	}
 	if source == admission.OriginSync {

@@ -21,7 +21,7 @@ type Pacer struct {
 	controller controller
 	// busyUntil is when the reserved bytes have left at the controller's rate.
 	busyUntil time.Time
-	// isBacklogSustained is set from a call of WaitSustained until the next time that no bytes are reserved.
+	// isBacklogSustained is set from a call of ReserveSustained until the next time that no bytes are reserved.
 	isBacklogSustained bool
 	monitor            monitor
 }
@@ -63,9 +63,12 @@ func (p *Pacer) Wait(size int) {
 	}
 }
 
-// WaitSustained is Wait for a write of a long burst on connections that the Pacer does not monitor, so no loss would lower the rate.
+// ReserveSustained is Reserve for a write of a long burst on connections that the Pacer does not monitor, so no loss would lower the rate.
 // Until the backlog has drained, all writes keep to the sustained rate, and do not raise the rate.
-func (p *Pacer) WaitSustained(size int) { time.Sleep(p.reserve(size, true)) }
+func (p *Pacer) ReserveSustained(size int) time.Duration { return p.reserve(size, true) }
+
+// WaitSustained returns when the caller may write size bytes of such a burst.
+func (p *Pacer) WaitSustained(size int) { time.Sleep(p.ReserveSustained(size)) }
 
 // GetRate returns the limit in bytes per second, or 0 if there is none.
 func (p *Pacer) GetRate() float64 {
