@@ -133,10 +133,10 @@ func (e *entry) updateHints() {
 		hints.Weights = table.Weights
 	}
 	if encoded := outbox.EncodeShared(hints); !bytes.Equal(encoded.Data, e.hints.Data) {
-		e.hints = encoded
 		for s := range e.subscribers {
-			s.outbox.Enqueue(encoded)
+			s.outbox.ReplaceShared(e.hints, encoded)
 		}
+		e.hints = encoded
 	}
 }
 

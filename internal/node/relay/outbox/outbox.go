@@ -86,6 +86,21 @@ func (o *Outbox) Enqueue(message Message) {
 	o.updateBacklog()
 }
 
+// ReplaceShared puts next at the position of previous if that is still queued, and otherwise enqueues it. Both are from EncodeShared.
+func (o *Outbox) ReplaceShared(previous, next Message) {
+	o.mutex.Lock()
+	for index, queued := range slices.Backward(o.queue) {
+		if queued.IsShared && &queued.Data[0] == &previous.Data[0] {
+			o.queue[index] = next
+			o.countSize(next, len(next.Data)-len(previous.Data))
+			o.mutex.Unlock()
+			return
+		}
+	}
+	o.mutex.Unlock()
+	o.Enqueue(next)
+}
+
 // EnqueueInOneTurn adds control messages that wait for the pacer once, however large or small they are. Other
 // messages wait again for each write, so these outrank them, and the time of a small one still shows the backlog.
 // All subscribers request them together, so they are paced as a sustained burst.

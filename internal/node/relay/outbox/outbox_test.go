@@ -147,3 +147,17 @@ func TestMessagesInOneTurnReserveAllTheirBytesWithTheFirstWrite(t *testing.T) {
 		}
 	}
 }
+
+func TestSharedMessageReplacesOnlyAQueuedPredecessor(t *testing.T) {
+	o, _ := newTestOutbox(newTestLimit())
+	newShared := func(text string) Message { return Message{Data: []byte(text), IsShared: true} }
+	first, second, third := newShared("1"), newShared("22"), newShared("333")
+	o.Enqueue(first)
+	o.Enqueue(newShared("other"))
+	o.ReplaceShared(first, second)
+	firstWrite := string(o.takeBatch().Data)
+	o.ReplaceShared(second, third)
+	if secondWrite := string(o.takeBatch().Data); firstWrite != "22other" || secondWrite != "333" || o.size != 0 {
+		t.Errorf("writes %q and %q with %d bytes left, expected \"22other\" and \"333\" with 0", firstWrite, secondWrite, o.size)
+	}
+}
