@@ -99,6 +99,7 @@ func (e *entry) CheckDeadlines(now rounds.Time) (hasDeadline bool) {
 
 // reportDelivery postpones a report by as much as the other entries' deadlines are stretched, so that light nodes do not leave those.
 func (e *entry) reportDelivery(now rounds.Time, height uint64) {
+	e.Monitor.SetDeliveredHeight(height)
 	delay := e.Monitor.StretchLag(entryHop.minTimeout, entryHop.maxLag) - entryHop.minTimeout
 	if height > e.deliveredHeight && (e.deliveredHeight == e.reportedHeight || delay == 0) {
 		e.deliveredHeight, e.deliveredAt = height, now

@@ -56,6 +56,7 @@ func newExit(config *Config, keys *onion.KeyCache, getProgress func(blockKey) (b
 	x.window = &window{
 		limits: config.Limits, getProgress: getProgress, stretchTimeout: config.Monitor.StretchTimeout,
 		areLinksFull: func() bool { return config.HasQueuedReplies(config.QueuedSize, config.Monitor.IsPeerUp) },
+		getFailover:  config.Monitor.GetFailover,
 		requestCheck: config.Rounds.WakeUp,
 		pushRound:    x.extendAndPush, setUnsampledBytes: config.SetUnsampledBytes, hasChanged: make(chan struct{}, 1),
 	}

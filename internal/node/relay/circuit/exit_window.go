@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/timing"
+	"github.com/baltra/dasnet/internal/node/relay/liveness"
 	"github.com/baltra/dasnet/internal/node/relay/rounds"
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/onion"
@@ -19,6 +20,8 @@ const (
 	maxWaitingCount = 2 * onion.SpanLength
 	// A block leaves the window after certifiedSlotTimeout, stretched up to maxSlotTimeout, or after uncertifiedSlotTimeout without a certificate.
 	certifiedSlotTimeout, maxSlotTimeout, uncertifiedSlotTimeout = 4 * time.Second, 12 * time.Second, time.Second
+	// Newer blocks wait for a failover for failoverTimePerWindow per Limits.WindowSize of lost replies, and at most maxFailoverTime.
+	failoverTimePerWindow, maxFailoverTime = 8 * time.Second, 3 * time.Second
 )
 
 // window makes a backlog pass the three hops in rounds, the lowest heights first. The blocks of a round share every
@@ -30,6 +33,7 @@ type window struct {
 	getProgress    func(blockKey) (isCertified, hasArrived bool)
 	stretchTimeout func(timeout, limit time.Duration) time.Duration
 	areLinksFull   func() bool
+	getFailover    func() liveness.Failover
 	// requestCheck causes a call of CheckDeadlines.
 	requestCheck func()
 	pushRound    func([]*slot)
@@ -112,6 +116,10 @@ func (w *window) takeRound() (round []*slot) {
 	}
 	roundSize, squareSize := 0, 0
 	for index, next := range w.waiting {
+		if w.awaitsFailover(next) {
+			w.requestCheck()
+			break
+		}
 		earlierSize, limit := w.sumPrecedingSizes(next), w.limits.RoundSize
 		if earlierSize > 0 {
 			limit = w.limits.WindowSize
@@ -127,6 +135,14 @@ func (w *window) takeRound() (round []*slot) {
 	}
 	w.inFlight, w.waiting = append(w.inFlight, round...), slices.Delete(w.waiting, 0, len(round))
 	return round
+}
+
+// awaitsFailover leaves the links to the lost blocks, whose new circuits cross them six times in series.
+// Ranks cannot do that, because a saturated link also queues in its sockets and routers.
+func (w *window) awaitsFailover(next *slot) bool {
+	failover := w.getFailover()
+	duration := time.Duration(failover.LostBlocks * float64(next.size) / float64(w.limits.WindowSize) * float64(failoverTimePerWindow))
+	return next.height > failover.LastHeight && time.Since(failover.StartedAt) < min(duration, maxFailoverTime)
 }
 
 // sumUnsampledBytes omits the blocks whose pushBlock has not returned, because their downloads still count.

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/baltra/dasnet/internal/node/relay/liveness"
 	"github.com/baltra/dasnet/internal/node/relay/rounds"
 	"github.com/baltra/dasnet/internal/square"
 )
@@ -26,6 +27,7 @@ type testWindow struct {
 	hasFullLinks   atomic.Bool
 	unsampledBytes atomic.Int64
 	roundCount     int
+	failover       liveness.Failover
 }
 
 // runWindowTest also checks the shutdown, because synctest fails if a block still waits at the end.
@@ -36,7 +38,7 @@ func runWindowTest(t *testing.T, test func(w *testWindow)) {
 		w.window = &window{
 			limits: Limits{WindowSize: maxWindowSize, RoundSize: maxWindowSize, SquareSize: 8}, getProgress: getProgress,
 			stretchTimeout: func(timeout, _ time.Duration) time.Duration { return timeout }, pushRound: w.recordRound,
-			areLinksFull: w.hasFullLinks.Load, requestCheck: func() {},
+			areLinksFull: w.hasFullLinks.Load, requestCheck: func() {}, getFailover: func() liveness.Failover { return w.failover },
 			setUnsampledBytes: func(size int) { w.unsampledBytes.Store(int64(size)) }, hasChanged: make(chan struct{}, 1),
 		}
 		ctx, cancel := context.WithCancel(t.Context())
@@ -175,4 +177,17 @@ func TestWindowStartsNoRoundWhileTheLinksAreFull(t *testing.T) {
 		w.hasFullLinks.Store(false)
 		w.requireAdmitted(rounds.CheckInterval, 1, 2)
 	})
+}
+
+func TestNewerBlocksWaitForAFailoverInProportionToItsReplies(t *testing.T) {
+	for size, expectedDelay := range map[int]time.Duration{maxWindowSize / 8: time.Second, maxWindowSize / 2: maxFailoverTime} {
+		runWindowTest(t, func(w *testWindow) {
+			w.failover = liveness.Failover{StartedAt: time.Now(), LastHeight: 1, LostBlocks: 1}
+			w.requestSlots(size, true, 1, 2)
+			time.Sleep(expectedDelay - time.Millisecond)
+			w.requireAdmitted(rounds.CheckInterval, 1)
+			time.Sleep(time.Millisecond)
+			w.requireAdmitted(rounds.CheckInterval, 2)
+		})
+	}
 }

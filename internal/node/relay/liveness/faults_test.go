@@ -15,7 +15,7 @@ import (
 	"github.com/baltra/dasnet/internal/server/service"
 )
 
-var upState = peerState{incarnation: 1, firstHeardAt: 1, weight: lightproto.FullWeight}
+var upState = peerState{incarnation: 1, firstHeardAt: 1, weight: lightproto.FullWeight, probationCount: 1}
 
 // newTestMonitor returns the monitor of relay 0, with all relays up.
 func newTestMonitor(relayCount int) *Monitor {
@@ -108,10 +108,23 @@ func TestFailoverLeavesNoSlackForFurtherExclusions(t *testing.T) {
 	for failedCount, expected := range map[int]bool{1: true, 16: false} {
 		m := newTestMonitor(64)
 		for index := range failedCount {
-			m.addFailoverLoad(&m.relays[1+index])
+			m.addFailover(&m.relays[1+index])
 		}
 		if m.updateLoads(0); (m.StretchLag(time.Second, time.Minute) == time.Second) != expected {
 			t.Errorf("a lag of 1s is stretched to %v after %d failures", m.StretchLag(time.Second, time.Minute), failedCount)
 		}
+	}
+}
+
+func TestFailoverCountsTheBlocksOfEachSilence(t *testing.T) {
+	m := newTestMonitor(8)
+	m.period.height = 12
+	m.relays[1].heardHeight, m.relays[2].heardHeight, m.relays[3].heardHeight, m.relays[4].heardHeight = 10, 10, 12, 5
+	m.relays[4].excludedUntil = m.now + time.Minute // It has no circuits.
+	for index := 1; index <= 4; index++ {
+		m.addFailover(&m.relays[index])
+	}
+	if failover := m.buildTable().failover; failover.LostBlocks != 0.5 || failover.LastHeight != 12 {
+		t.Errorf("the failover is %+v, expected 0.5 lost blocks up to height 12", failover)
 	}
 }

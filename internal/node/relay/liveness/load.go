@@ -24,8 +24,6 @@ const (
 	maxStretch               = 100
 	// peakDecayRate is the load per second by which the peak load falls.
 	peakDecayRate = 3
-	// failoverLoad times the share of the relays that have just failed is added to the peak load.
-	failoverLoad = 3 * relayproto.FullLoad
 )
 
 // movingLoad holds the two moving averages of a load.
@@ -108,13 +106,6 @@ func (m *Monitor) updateLoads(elapsed time.Duration) {
 	m.networkCPULoad.Store(int32(m.findNetworkLoad(getCPULoad)))
 	m.decayingLoad = max(m.decayingLoad-peakDecayRate*elapsed.Seconds(), float64(m.networkLoad.Load()))
 	m.peakLoad.Store(int32(m.decayingLoad))
-}
-
-// addFailoverLoad anticipates the work for a failed peer's circuits. The measured load would show it only after the slower relays have been excluded for it.
-func (m *Monitor) addFailoverLoad(failed *peerState) {
-	if failed.incarnation != 0 && !failed.isSilent {
-		m.decayingLoad = min(m.decayingLoad+failoverLoad/float64(len(m.relays)), relayproto.FullLoad)
-	}
 }
 
 // GetStretch returns the factor, at least 1, by which a lack of slack lengthens timeouts.

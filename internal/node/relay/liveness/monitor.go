@@ -41,6 +41,7 @@ type Monitor struct {
 	// networkLoad counts any cause, and networkCPULoad only busy cores. peakLoad follows networkLoad upward at once, and downward slowly.
 	networkLoad, networkCPULoad, peakLoad atomic.Int32
 	medianStallMargin, maxStallMargin     atomic.Int64
+	deliveredHeight                       atomic.Uint64
 	// trailingRelays holds the wire.Bitmap of the peers whose last push trailed.
 	trailingRelays atomic.Value
 	// These are indexed by relay.
@@ -50,10 +51,11 @@ type Monitor struct {
 	changeHandlers []func(relayIndex int, isUp bool)
 	dismiss        func(share float64)
 
-	mutex  sync.Mutex
-	now    rounds.Time
-	relays []peerState // By relay index, including this relay.
-	period blockPeriod
+	mutex    sync.Mutex
+	now      rounds.Time
+	relays   []peerState // By relay index, including this relay.
+	period   blockPeriod
+	failover Failover
 	// decayingLoad is peakLoad with its fraction.
 	decayingLoad float64
 	// undecidedIndices holds the elements of trailingRelays that too few other relays have reported so far.
@@ -70,6 +72,7 @@ type Table struct {
 	// silentRelays have ignored a probe, and so read no replies either. suspectedRelays adds those that this relay alone cannot judge yet.
 	silentRelays, suspectedRelays wire.Bitmap
 	ratings                       []relayproto.Rating
+	failover                      Failover
 	isSelfExcluded                bool
 }
 
@@ -86,9 +89,13 @@ type peerState struct {
 	weight float64
 	// trailingSince is 0 unless the last push trailed, and dates the first of the consecutive ones that did.
 	trailingSince rounds.Time
+	// probationCount is the number of timely pushes that the peer owes before a late one counts as an exception.
+	probationCount int
 
 	// firstHeardAt and heardAt are the times of the first frame since the peer was down, and of the last.
 	firstHeardAt, heardAt rounds.Time
+	// heardHeight is the height of the block period at heardAt.
+	heardHeight uint64
 	// inStepAt is the last check at which the peer had been heard about as recently as half of the relays.
 	inStepAt rounds.Time
 	probe    probe
@@ -112,7 +119,7 @@ func NewMonitor(links *peers.Links) *Monitor {
 	links.OnLinkEnd(func(relayIndex int) {
 		m.roundTrips[relayIndex].reset()
 		m.update(func() {
-			m.addFailoverLoad(&m.relays[relayIndex])
+			m.addFailover(&m.relays[relayIndex])
 			m.relays[relayIndex] = peerState{faultHistory: m.relays[relayIndex].faultHistory}
 		})
 	})
@@ -211,7 +218,7 @@ func (m *Monitor) buildTable() *Table {
 	relayCount := len(m.relays)
 	table := &Table{
 		Incarnations: make([]onion.Incarnation, relayCount), Weights: make([]uint8, relayCount),
-		ratings: make([]relayproto.Rating, relayCount), isSelfExcluded: m.findOwnRating() == relayproto.RatingExcluded,
+		ratings: make([]relayproto.Rating, relayCount), failover: m.failover, isSelfExcluded: m.findOwnRating() == relayproto.RatingExcluded,
 	}
 	var down, silent, suspected []int
 	for index := range m.relays {
@@ -257,7 +264,7 @@ func (m *Monitor) handleHeartbeat(relayIndex int, heartbeat relayproto.Heartbeat
 	}
 	// A link keeps its first incarnation, so that a relay cannot cause new hints with each heartbeat.
 	if state.incarnation == 0 {
-		state.incarnation, state.weight = heartbeat.Incarnation, lightproto.FullWeight
+		state.incarnation, state.weight, state.probationCount = heartbeat.Incarnation, lightproto.FullWeight, 1
 		state.startLink(m.now, heartbeat.Incarnation)
 	}
 	state.load, state.cpuLoad = int(heartbeat.Load), int(heartbeat.CPULoad)
@@ -280,7 +287,7 @@ func (m *Monitor) CheckDeadlines(now rounds.Time) (hasDeadline bool) {
 		m.now = now
 		for index := range m.relays {
 			if state := &m.relays[index]; m.links.ConsumeActivity(index) {
-				state.firstHeardAt, state.heardAt, state.probe = cmp.Or(state.firstHeardAt, now), now, probe{}
+				state.firstHeardAt, state.heardAt, state.heardHeight, state.probe = cmp.Or(state.firstHeardAt, now), now, m.period.height, probe{}
 			}
 		}
 		isWatching, isProbing := m.startProbes(), m.expireProbes()

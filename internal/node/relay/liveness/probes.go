@@ -131,7 +131,7 @@ func (m *Monitor) expireProbes() (isProbing bool) {
 			}
 		case isProbed && m.now >= max(state.probe.deadline, state.probe.sentAt+minTimeout) || m.isReportedSilent(index, reporters):
 			m.links.Runtime.Logger.Warn("a relay is silent", "relay", index, "is_reported", !isProbed || m.now < state.probe.deadline)
-			m.addFailoverLoad(state)
+			m.addFailover(state)
 			state.recordFault(m.now, 0)
 			state.probe, state.isSilent = probe{}, true
 		case isProbed && m.now >= max(state.probe.suspectAt, state.probe.sentAt+minTimeout):

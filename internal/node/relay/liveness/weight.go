@@ -17,6 +17,9 @@ const (
 	outlierRatio = 6
 	// New circuits add to a backlog, which a block is in if its pushes took over maxQuorumDuration. A peer must then have trailed for lastingDuration.
 	maxQuorumDuration, lastingDuration = 1250 * time.Millisecond, 12 * time.Second
+	// Any machine stalls now and then. A late push clears a weight only within probationLength blocks of another, in a link's first block, or
+	// if the sender says itself that it lacks slack: its load exceeds maxLoadAfterExclusion, and that of the others by minLoadGap.
+	probationLength, minLoadGap = 8, 30
 	// A cleared weight rises by weightIncrement per tick, but light nodes see only multiples of weightStep: one step every two minutes.
 	weightIncrement, weightStep = 1.0 / 8, 8
 	// dismissedShare of its subscribers leave in each tick between two blocks while half of the relays give a relay no weight.
@@ -37,7 +40,11 @@ func (m *Monitor) RatePushes(hasPushed []bool, quorumDuration time.Duration) {
 	m.undecidedIndices = nil
 	for index := range m.relays {
 		state := &m.relays[index]
-		if hasPushed[index] || state.isSilent || !m.isConnectedForLong(state) {
+		isRated := !state.isSilent && m.isConnectedForLong(state)
+		if hasPushed[index] && isRated {
+			state.probationCount = max(state.probationCount-1, 0)
+		}
+		if hasPushed[index] || !isRated {
 			state.trailingSince = 0
 			continue
 		}
@@ -71,11 +78,16 @@ func (m *Monitor) clearWeights() {
 				}
 			}
 		}
-		state, isAgreed := &m.relays[relayIndex], reportCount > len(m.relays)/3
-		if isAgreed && (state.getWeight() == 0 || float64(state.getWeight()) <= spareWeight) {
+		if reportCount <= len(m.relays)/3 {
+			return false
+		}
+		state := &m.relays[relayIndex]
+		isSlow := state.probationCount > 0 || state.load >= max(maxLoadAfterExclusion, int(m.networkLoad.Load())+minLoadGap)
+		if isSlow && float64(state.getWeight()) <= spareWeight || state.getWeight() == 0 {
 			state.weight = 0
 		}
-		return isAgreed
+		state.probationCount = probationLength
+		return true
 	})
 }
 
@@ -87,6 +99,9 @@ func (p *peerState) getWeight() uint8 {
 	return weight
 }
 
+// SetDeliveredHeight follows each check of the entry, which has every reply up to height.
+func (m *Monitor) SetDeliveredHeight(height uint64) { m.deliveredHeight.Store(height) }
+
 // raiseWeights returns the share of this relay's subscribers that it must dismiss in this tick. During a block, they would request its samples again.
 func (m *Monitor) raiseWeights() (share float64) {
 	for index := range m.relays {
@@ -95,7 +110,7 @@ func (m *Monitor) raiseWeights() (share float64) {
 	switch rating := m.findOwnRating(); {
 	case rating == relayproto.RatingExcluded:
 		return 1
-	case rating == relayproto.RatingTrailing && m.now >= m.period.endsAt:
+	case rating == relayproto.RatingTrailing && m.deliveredHeight.Load() >= m.period.height:
 		return dismissedShare
 	}
 	return 0

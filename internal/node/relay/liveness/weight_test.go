@@ -53,7 +53,7 @@ func TestClearedWeightsLeaveNoShareAboveItsBound(t *testing.T) {
 	const relayCount = 60
 	m := newTestMonitor(relayCount)
 	for block := range 200 {
-		firstIndex := 1 + 5*block%55
+		firstIndex := 1 + 5*(block/2)%55
 		m.rateBlock(relayCount-1, firstIndex, firstIndex+1, firstIndex+2, firstIndex+3, firstIndex+4)
 		m.raiseWeights()
 		weightSum := 0
@@ -96,7 +96,7 @@ func TestSubscribersAreDismissedBetweenBlocksAndNotForAMinority(t *testing.T) {
 			m.relays[index+1].ratingOfSelf = test.rating
 		}
 		if test.isDuringBlock {
-			m.period.endsAt = m.now + time.Second
+			m.RecordPushQuorum(1)
 		}
 		if share := m.raiseWeights(); share != test.expected {
 			t.Errorf("%+v: the dismissed share is %v", test, share)
@@ -111,6 +111,34 @@ func TestBacklogClearsAWeightOnlyForALastingLag(t *testing.T) {
 		m.rateBlock(4, 5)
 		if m.now += time.Second; (m.countZeroWeights() == 1) != (elapsed == lastingDuration) {
 			t.Fatalf("%d weights are 0 after %v", m.countZeroWeights(), elapsed)
+		}
+	}
+}
+
+func TestSingleLatePushClearsOnlyTheWeightOfABusyRelay(t *testing.T) {
+	const slowIndex = 5
+	for _, test := range []struct{ load, networkLoad, expected int }{{60, 10, 0}, {80, 60, 0}, {80, 40, 1}} {
+		m := newTestMonitor(6)
+		m.relays[slowIndex].load = test.load
+		m.networkLoad.Store(int32(test.networkLoad))
+		m.rateBlock(0)
+		if m.rateBlock(4, slowIndex); m.countZeroWeights() != test.expected {
+			t.Errorf("%+v: %d weights are 0", test, m.countZeroWeights())
+		}
+	}
+}
+
+func TestSecondLatePushClearsAWeightWithinTheProbation(t *testing.T) {
+	const slowIndex = 5
+	for timelyCount, expected := range map[int]int{0: 1, probationLength - 1: 1, probationLength: 0} {
+		m := newTestMonitor(6)
+		m.rateBlock(0)
+		m.rateBlock(4, slowIndex)
+		for range timelyCount {
+			m.rateBlock(0)
+		}
+		if m.rateBlock(4, slowIndex); m.countZeroWeights() != expected {
+			t.Errorf("%d weights are 0 with %d timely pushes in between, expected %d", m.countZeroWeights(), timelyCount, expected)
 		}
 	}
 }
