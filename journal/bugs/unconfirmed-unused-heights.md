@@ -21,7 +21,8 @@ The first rule had a second effect. Relays were no evidence for old heights, so 
 | One rule for both roles: a height without a header is skipped only on the word of a start quorum (chosen) | One page mode and one quorum rule fewer. Relays count as evidence again |
 
 A relay still starts on the weaker word, and calls heights unused only up to its *confirmed height*. Once a second it moves that to its head, with no request unless a height in between lacks a certificate.
-The claim is thus up to a second later. A height without any header costs each relay one small request to every peer, at most once a second.
+A wallet asks as soon as the head passes a gap, which is before that. The first version left such a query unanswered, and on an idle network a third of the runs of one test then waited
+over a minute for the next keepalive. The relay now sends that part of the answer after 2 s. A height without any header costs each relay one small request to every peer, at most once a second.
 
 ## What it costs and leaves
 

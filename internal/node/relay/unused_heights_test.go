@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/timing"
 	"github.com/baltra/dasnet/internal/node/relay/relaytest"
 	"github.com/baltra/dasnet/internal/node/storage/storagetest"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
@@ -71,6 +72,19 @@ func TestRunningRelayCallsNoHeightUnusedThatItHasMissed(t *testing.T) {
 		time.Sleep(time.Minute)
 		if client := connectStandby(t, c, 0); client.isReportedUnused(missedHeight) || !client.isReportedUnused(missedHeight+1) {
 			t.Errorf("the relay reports %v, expected only height %d", listReceived[*lightproto.UnusedHeights](client), missedHeight+1)
+		}
+	})
+}
+
+func TestQueryThatPrecedesTheConfirmationOfAGapIsAnswered(t *testing.T) {
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		c.CertifyBlock(1)
+		client := connectStandby(t, c, 0)
+		time.Sleep(2*headersync.TipInterval + timing.GetTickDelay(headersync.TipInterval) + time.Millisecond)
+		c.CertifyBlock(3)
+		time.Sleep(headersync.TipInterval / 2) // The relay has the joint certificate.
+		if !client.isReportedUnused(2) {
+			t.Error("the only query for the unused height 2 has no answer")
 		}
 	})
 }

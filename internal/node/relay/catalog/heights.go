@@ -11,12 +11,21 @@ const summaryPageSize = 4096
 // DescribeHeights answers GetHeaders. It reports unused heights only within known, where the relay has every record.
 func (c *Catalog) DescribeHeights(heights, known onion.HeightRange) []lightproto.Message {
 	records := c.ledger.List(heights.First, heights.Last, maxListedRecordCount)
-	messages := c.DescribeRecords(records...)
-	if len(records) < maxListedRecordCount {
-		checked := onion.HeightRange{First: max(heights.First, known.First), Last: min(heights.Last, known.Last)}
-		for _, unused := range lightproto.SplitIntoRanges(listUnusedHeights(checked, records)) {
-			messages = append(messages, &lightproto.UnusedHeights{Heights: unused})
-		}
+	return append(c.DescribeRecords(records...), describeUnusedHeights(heights, known, records)...)
+}
+
+// DescribeUnusedHeights returns the lightproto.UnusedHeights of the result of DescribeHeights.
+func (c *Catalog) DescribeUnusedHeights(heights, known onion.HeightRange) []lightproto.Message {
+	return describeUnusedHeights(heights, known, c.ledger.List(heights.First, heights.Last, maxListedRecordCount))
+}
+
+func describeUnusedHeights(heights, known onion.HeightRange, records []ledger.Record) (messages []lightproto.Message) {
+	if len(records) >= maxListedRecordCount {
+		return nil
+	}
+	checked := onion.HeightRange{First: max(heights.First, known.First), Last: min(heights.Last, known.Last)}
+	for _, unused := range lightproto.SplitIntoRanges(listUnusedHeights(checked, records)) {
+		messages = append(messages, &lightproto.UnusedHeights{Heights: unused})
 	}
 	return messages
 }

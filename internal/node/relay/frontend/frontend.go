@@ -15,7 +15,6 @@ import (
 	"github.com/baltra/dasnet/internal/node/relay/outbox"
 	"github.com/baltra/dasnet/internal/protocol/budget"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
-	"github.com/baltra/dasnet/internal/protocol/onion"
 	"github.com/baltra/dasnet/internal/server/dispersal"
 	"github.com/baltra/dasnet/internal/server/service"
 	"github.com/baltra/dasnet/internal/transport/lightlink"
@@ -139,16 +138,6 @@ func (f *Frontend) Dismiss(share float64) { f.clients.dismiss(share) }
 
 // CountConnections returns the number of connected light nodes.
 func (f *Frontend) CountConnections() int { return len(f.clients.listOutboxes()) }
-
-// getKnownHeights returns the heights that the relay may call unused. A light node believes one honest relay, so they are confirmed ones.
-func (f *Frontend) getKnownHeights() onion.HeightRange {
-	first, last := f.replica.GetConfirmedHeights()
-	first, last = max(first, f.oldestHeight.Load()), min(last, f.getHead())
-	if !f.isReady.Load() || first > last {
-		return onion.HeightRange{}
-	}
-	return onion.HeightRange{First: first, Last: last}
-}
 
 func (f *Frontend) answerPoll(c *client, clientHead uint64) {
 	status := &lightproto.Status{

@@ -42,6 +42,8 @@ type client struct {
 	deferredOffers *deferredOffers
 	// isFlushScheduled is set while a broadcast has yet to flush a standby's outbox.
 	isFlushScheduled atomic.Bool
+	// deferredAnswerCount counts the timers of answerHeaderQuery.
+	deferredAnswerCount atomic.Int32
 }
 
 // ServeClient serves one light node until its connection ends.
@@ -140,7 +142,7 @@ func (f *Frontend) handleMessage(c *client, message lightproto.Message) error {
 	case *lightproto.Monitor:
 		return f.handleMonitor(c, typed.EntryIndex)
 	case *lightproto.GetHeaders:
-		c.queueAnswers(f.catalog.DescribeHeights(typed.Heights, f.getKnownHeights())...)
+		f.answerHeaderQuery(c, typed.Heights)
 	case *lightproto.GetRecord:
 		if record, found := f.replica.Ledger().Get(typed.HeaderHash); found {
 			c.queueAnswers(f.catalog.DescribeRecords(record)...)
