@@ -164,9 +164,14 @@ func printProposal(output io.Writer, chain *epoch.Chain, proposal *epoch.Proposa
 	if err != nil {
 		return err
 	}
+	fingerprint, err := computeFingerprint(chain)
+	if err != nil {
+		return err
+	}
 	previous, next := chain.Latest(), change.Network
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "proposal\t%s\nnetwork\t%s, from epoch %d to %d\n", proposal.Hash(), next.Name, previous.Epoch, next.Epoch)
+	fmt.Fprintf(table, "fingerprint\t%x\n", fingerprint)
 	fmt.Fprintf(table, "expires\t%s\n", proposal.CreatedAt.Add(epoch.ProposalLifetime).Format(time.RFC3339))
 	fmt.Fprintf(table, "starts\t%d heights after its publication\n", proposal.LeadHeights)
 	fmt.Fprintf(table, "needs\t%d of %d administrators, and %d of %d storage nodes\n",

@@ -108,12 +108,17 @@ func describeKeyOwner(chain *epoch.Chain, keyPath string) (string, error) {
 	return fmt.Sprint(id, " at ", member.Address), err
 }
 
-// printNetworkSummary includes a fingerprint of the root epoch's canonical encoding, which operators
-// compare to confirm that their files have the same content. network is an epoch of chain.
-func printNetworkSummary(output io.Writer, chain *epoch.Chain, network *roster.Network) error {
+// computeFingerprint hashes the root epoch's canonical encoding. Operators compare it to confirm that their files have the same content.
+func computeFingerprint(chain *epoch.Chain) ([sha256.Size]byte, error) {
 	root := *chain.Root()
 	root.EncodedLinks = nil
 	canonical, err := root.Encode()
+	return sha256.Sum256(canonical), err
+}
+
+// printNetworkSummary describes network, which is an epoch of chain.
+func printNetworkSummary(output io.Writer, chain *epoch.Chain, network *roster.Network) error {
+	fingerprint, err := computeFingerprint(chain)
 	if err != nil {
 		return err
 	}
@@ -122,14 +127,14 @@ func printNetworkSummary(output io.Writer, chain *epoch.Chain, network *roster.N
 	if chain.Latest() != chain.Root() {
 		fmt.Fprintf(table, "heights\t%s\nlink hash\t%x\n", formatEpochHeights(chain, network), network.LinkHash)
 	}
-	fmt.Fprintf(table, "fingerprint\t%x\n", sha256.Sum256(canonical))
+	fmt.Fprintf(table, "fingerprint\t%x\n", fingerprint)
 	fmt.Fprintf(table, "max block size\t%s\n", tomlfile.Size(network.MaxBlockSize))
 	fmt.Fprintf(table, "retention\t%s\n", tomlfile.Duration(network.Retention))
 	fmt.Fprintf(table, "min block interval\t%s\n", tomlfile.Duration(network.MinBlockInterval))
 	fmt.Fprintf(table, "max bytes per second\t%s\n", tomlfile.Size(network.MaxBytesPerSecond))
 	fmt.Fprintf(table, "burst\t%d blocks, %s\n", network.BurstBlockCount, tomlfile.Size(network.BurstSize))
 	fmt.Fprintf(table, "legacy commitments\t%s\n", cmp.Or(network.LegacyCommitments, "not pinned"))
-	if validityHash, err := altda.ComputeValidityHash(&root); err == nil {
+	if validityHash, err := altda.ComputeValidityHash(chain.Root()); err == nil {
 		fmt.Fprintf(table, "validity hash\t%s\n", validityHash)
 	}
 	if administrators := network.Administrators; len(administrators.Keys) > 0 {

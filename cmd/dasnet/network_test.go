@@ -97,7 +97,7 @@ func TestOperatorCommandsRefuseInvalidInput(t *testing.T) {
 		"keygen --role storage --address a.test -o new":       "expected host:port",
 		"network create --name demo keys":                     "--force",
 		"network create --name demo -o new keys keys/s0.pub":  "duplicates",
-		"network create --name demo -o new keys keys/s0":      "identity_secret",
+		"network create --name demo -o new keys keys/s0":      "it is a private key file",
 		"network create --name demo -o new keys/producer.pub": "0 storage nodes",
 		"network create --name demo -o new --epoch 0 keys":    "must be positive",
 		"network create --name demo -o new --id 12 keys":      "invalid --id",

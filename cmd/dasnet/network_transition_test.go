@@ -74,6 +74,7 @@ func TestAdministratorsSeeEveryChangeThatTheySign(t *testing.T) {
 		"lost +producer-0", "lost +storage-1 at s1.test", "remove +storage-0", "add +storage-6 at new2.test", "add +producer-0",
 		`move +relay-1 from r1.test:7400 \(wss://r1.test\) to moved.test:1 \(wss://moved.test\)`, "remove +administrator-0",
 		"add +administrator-2", "retention from 7d to 1d", "administrator_threshold from 2 to 3", "needs +2 of 3", "96 heights",
+		"fingerprint +" + regexp.MustCompile(`fingerprint +(\w+)`).FindStringSubmatch(before)[1],
 	} {
 		if !regexp.MustCompile(expected).MatchString(description) {
 			t.Errorf("the description lacks %q:\n%s", expected, description)
@@ -156,7 +157,7 @@ func TestMistakesInTransitionsNameTheirCause(t *testing.T) {
 		propose + "-o x --remove producer-0 --add new/producer.pub": "--share-address",
 		propose + "-o x --add keys/s0.pub":                          "already a member",
 		propose + "-o x --add admins/bob.pub":                       "same bls_key",
-		propose + "-o x --add new/s0":                               "member file new/s0",
+		propose + "-o x --add new/s0":                               "member file new/s0: it is a private key file",
 		propose + "-o x --move storage-0":                           "neither MEMBER=HOST:PORT",
 		propose + "-o x --move storage-0=s1.test:7400":              "duplicates",
 		propose + "-o x --move storage-0=wss://s.test":              "light_url is not allowed",
@@ -164,12 +165,17 @@ func TestMistakesInTransitionsNameTheirCause(t *testing.T) {
 		"network sign network.toml proposal.toml -o x --key keys/s0":                                             "not an administrator's key",
 		"network sign network.toml proposal.toml -o x --key new/dave":                                            "not an administrator's of epoch 1",
 		"network sign network.toml proposal.toml -o admins/bob --key admins/bob":                                 "already exists",
-		"network sign network.toml expired.toml -o x --key admins/bob":                                           "expired",
-		"network sign foreign.toml proposal.toml -o x --key admins/bob":                                          "network ID",
-		"network sign network.toml network.toml -o x --key admins/bob":                                           "not a proposal file",
-		"network sign network.toml alice.sig -o x --key admins/bob":                                              `kind is "signature"`,
-		"network publish network.toml proposal.toml alice.sig alice.sig":                                         "1 of the 3 administrators signed",
-		"network publish network.toml proposal.toml alice.sig other.sig":                                         "other.sig: it signs proposal",
+		"network sign network.toml proposal.toml -o x --key admins/bob.pub":                                      "key file admins/bob.pub: it is a public member file",
+		"network verify network.toml --key keys/s0.pub":                                                          "key file keys/s0.pub: it is a public member file",
+		"network verify network.toml --key network.toml":                                                         "key file network.toml: it is a network file",
+		"network show proposal.toml network.toml":                                                                "network file proposal.toml: it is a proposal file",
+		"network show alice.sig": "network file alice.sig: it is a signature file",
+		"network sign network.toml expired.toml -o x --key admins/bob":   "expired",
+		"network sign foreign.toml proposal.toml -o x --key admins/bob":  "network ID",
+		"network sign network.toml network.toml -o x --key admins/bob":   "not a proposal file",
+		"network sign network.toml alice.sig -o x --key admins/bob":      `kind is "signature"`,
+		"network publish network.toml proposal.toml alice.sig alice.sig": "1 of the 3 administrators signed",
+		"network publish network.toml proposal.toml alice.sig other.sig": "other.sig: it signs proposal",
 	} {
 		expectOperatorError(t, commandLine, expected)
 	}

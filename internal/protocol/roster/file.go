@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -59,6 +60,9 @@ func loadFile[T any](description, path string, parse func([]byte) (T, error)) (v
 		return value, fmt.Errorf("%s: %w", description, err)
 	}
 	if value, err = parse(data); err != nil {
+		if actual := detectFileKind(path); actual != "" && !strings.HasSuffix(actual, description) {
+			err = fmt.Errorf("it is a %s", actual)
+		}
 		return value, fmt.Errorf("%s %s: %w", description, path, err)
 	}
 	return value, nil

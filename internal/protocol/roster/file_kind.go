@@ -16,6 +16,29 @@ const (
 
 var secretLinePattern = regexp.MustCompile(`(?m)^\s*(identity|bls)_secret\s*=`)
 
+// fileKinds pairs the description of each kind of TOML file with a line that the later kinds lack.
+var fileKinds = []struct {
+	description string
+	linePattern *regexp.Regexp
+}{
+	{"network file", regexp.MustCompile(`(?m)^\s*id\s*=`)},
+	{"private key file", secretLinePattern},
+	{"proposal file", regexp.MustCompile(`(?m)^\s*kind\s*=\s*.proposal`)},
+	{"signature file", regexp.MustCompile(`(?m)^\s*kind\s*=\s*.signature`)},
+	{"public member file", regexp.MustCompile(`(?ms)^\s*role\s*=.*^\s*(identity|bls)_key\s*=`)},
+}
+
+// detectFileKind returns the description of the file at path, or "" if its kind is unknown.
+func detectFileKind(path string) string {
+	text := readTextPrefix(path)
+	for _, kind := range fileKinds {
+		if kind.linePattern.Match(text) {
+			return kind.description
+		}
+	}
+	return ""
+}
+
 // readTextPrefix returns the start of a regular file, or nil. It removes zero bytes, so that ASCII text is found in UTF-16 too.
 func readTextPrefix(path string) []byte {
 	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {

@@ -108,7 +108,7 @@ func TestKeyFileIdentifiesItsNodeAndStaysPrivate(t *testing.T) {
 			t.Errorf("key belongs to %s (error %v), expected %s", identified, err, id)
 		}
 		_, err = roster.LoadMember(path)
-		expectErrorText(t, err, `unknown key "identity_secret"`)
+		expectErrorText(t, err, "it is a private key file")
 		requireSuccess(t, os.Chmod(path, 0o640))
 		_, err = roster.LoadKey(path)
 		expectErrorText(t, err, "chmod 600")
