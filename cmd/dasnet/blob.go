@@ -15,6 +15,7 @@ import (
 
 	"github.com/baltra/dasnet/client"
 	"github.com/baltra/dasnet/internal/base/atomicfile"
+	"github.com/baltra/dasnet/internal/base/tomlfile"
 	"github.com/baltra/dasnet/internal/protocol/altda"
 	"github.com/baltra/dasnet/internal/protocol/epoch"
 	"github.com/baltra/dasnet/internal/store/archive"
@@ -240,7 +241,7 @@ func newBlobVerifyCommand() *cobra.Command {
 }
 
 func verifyBlobLists(network *client.Network, input io.Reader, output io.Writer) error {
-	limited := &io.LimitedReader{R: input}
+	limited := &io.LimitedReader{R: tomlfile.NewTextReader(input)} // PowerShell redirects output as UTF-16.
 	decoder := json.NewDecoder(limited)
 	for number := 1; ; number++ {
 		var list client.BlobList

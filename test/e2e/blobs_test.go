@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"testing"
 
+	"golang.org/x/text/encoding/unicode"
+
 	"github.com/baltra/dasnet/client"
 	"github.com/baltra/dasnet/internal/retrieval/retrievaltest"
 )
@@ -70,6 +72,11 @@ func TestCommandsSubmitFollowAndVerifyANamespace(t *testing.T) {
 	verifyArguments := []string{"blob", "verify", "--network", network.getNetworkPath()}
 	if output := runDasnet(t, append(verifyArguments, writeTestFile(t, "lists", lists))...); strings.Count(output, `"blob_count":1`) != 4 {
 		t.Errorf("output is %q, expected four lists of one blob", output)
+	}
+	utf16Lists, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(lists)
+	requireNoError(t, err)
+	if output := runDasnet(t, append(verifyArguments, writeTestFile(t, "utf16", utf16Lists))...); strings.Count(output, `"blob_count":1`) != 4 {
+		t.Errorf("output for UTF-16 is %q, expected four lists of one blob", output)
 	}
 	forged := strings.Replace(lists, `"namespace":"baltra"`, `"namespace":"other"`, 1)
 	startDasnet(t, append(verifyArguments, writeTestFile(t, "forged", forged))...).requireExitCode(1)

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"regexp"
 	"strings"
 	"unicode/utf8"
@@ -33,11 +34,16 @@ func Decode(data []byte, target any) error {
 // DecodeText returns a text file as UTF-8 with LF line endings. data is UTF-8,
 // or UTF-8 or UTF-16 with a byte order mark, with LF or CRLF line endings.
 func DecodeText(data []byte) ([]byte, error) {
-	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	text, err := io.ReadAll(NewTextReader(bytes.NewReader(data)))
 	if err != nil {
 		return nil, fmt.Errorf("convert text to UTF-8: %w", err)
 	}
 	return bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), nil
+}
+
+// NewTextReader converts input to UTF-8 without a byte order mark. input has one of the encodings that DecodeText accepts.
+func NewTextReader(input io.Reader) io.Reader {
+	return transform.NewReader(input, unicode.BOMOverride(transform.Nop))
 }
 
 // fieldPattern matches the Go field in the decoder's message for a value of the wrong type.
