@@ -53,6 +53,7 @@ The journal records how dasnet came to be as it is. Each entry describes the cod
 - [Rounds](rounds.md)
 - [Lateness must create no work in a relay](slack.md)
 - [Slow relays shed circuits between blocks, and silence needs no certificate](slow-and-silent-relays.md)
+- [Why `light-mass-arrival` failed on 8 cores](mass-arrival.md)
 
 ### Rejection
 
@@ -60,6 +61,7 @@ The journal records how dasnet came to be as it is. Each entry describes the cod
 - [The cost of a mis-encoded block](fraud-proof-cost.md)
 - [One copy of a fraud proof](fraud-proofs-once.md)
 - [The rejection certificate](rejection-certificate.md)
+- [Rejections at the large load](rejections-at-the-large-load.md)
 
 ### Recovery
 
@@ -70,6 +72,7 @@ The journal records how dasnet came to be as it is. Each entry describes the cod
 - [A recovery needs evidence of loss](recovery-needs-evidence.md)
 - [Limits of recovery that stay open](recovery-open-limits.md)
 - [Recovery uploads without circuits](uploads.md)
+- [A recovery beside new blocks](recovery-beside-new-blocks.md)
 
 ### Dispersal and transport
 
@@ -104,6 +107,7 @@ The journal records how dasnet came to be as it is. Each entry describes the cod
 - [The link between epochs, and how readers follow it](epoch-links.md)
 - [Epochs on servers: one network per epoch](epochs-on-servers.md)
 - [Wallets across epochs](wallet-epochs.md)
+- [Approvals in commitments](approvals-in-commitments.md)
 
 ### Rollups, readers and wallets
 
@@ -142,6 +146,7 @@ The journal records how dasnet came to be as it is. Each entry describes the cod
 - [The large load](large-load.md)
 - [The reference load on 32 cores](overload.md)
 - [The reference load on 32 cores with AVX-512](reference-load-avx512.md)
+- [The reference load on the final design](reference-load-again.md)
 
 ### Hardware limits and costs
 
@@ -164,8 +169,8 @@ The journal records how dasnet came to be as it is. Each entry describes the cod
 - [Figures at af5d448](figures-at-af5d448.md)
 - [Figures as published at 22014cf](figures-at-22014cf.md)
 - [Figures of the promises' scenarios](figures-of-the-promises.md)
-- [Figures that the guides used to hold](figures-from-the-guides.md)
 - [P5 in detail: every signal, figure and limit at 4dfd9f83](linkability-in-detail.md)
+- [Measurements that the guides used to hold](figures-from-the-guides.md)
 
 ### Checks and records
 

@@ -14,6 +14,7 @@ Each entry describes one bug in the code of its time. The open ones are in the [
 - [An audit failed nodes that had pruned on time](audit-after-disk-replacements.md)
 - [After a restart of most servers, the audit failed the others](audit-fails-nodes-after-restarts.md)
 - [The audit counted an unknown join height as an old disk](audit-unknown-join-height.md)
+- [The audit failed honest nodes and passed colluders](audit-without-block-ages.md)
 - [A storage node dropped blocks after 30 s at the default rate limit](block-cache-lifetime.md)
 - [Honest relays vouched for a block that the storage nodes had pruned](block-renewed-only-on-relays.md)
 - [A producer process that could not start locked out one that could](blocked-producer-kept-its-links.md)
@@ -211,6 +212,7 @@ Each entry describes one bug in the code of its time. The open ones are in the [
 - [Two certified headers of a height shared one expected reply](two-headers-share-a-reply.md)
 - [Two lying standbys move a node during a backlog](two-lying-standbys.md)
 - [A node with two silent connections needed 10 s for an honest block](two-silent-connections.md)
+- [A relay called a certified height unused](unconfirmed-unused-heights.md)
 - [An "unknown" record overwrote a stored verdict](unknown-overwrites-a-verdict.md)
 - [A shard file that could not be opened was never repaired](unopenable-shard-file.md)
 - [A failed read deleted a light node's record](unreadable-light-record-deleted.md)
