@@ -23,7 +23,7 @@
 //
 // A node starts up to 16 requested blocks at once and then five per second, or fewer on a slow link. It sends nothing for a
 // block that it has already followed. [ErrPruned] is the unproven report of most of its relays, so a later wait asks again.
-// A disconnected on-demand node remembers that report for 5 minutes.
+// A disconnected on-demand node remembers that report until the next request for that height, for the latest 256 heights.
 //
 // An on-demand node disconnects 20 s after its last verdict, or at most 80 s after an abandoned wait. It keeps cells only of
 // requested blocks, and continues at the newest block when it follows again.
