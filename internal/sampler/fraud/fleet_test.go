@@ -19,10 +19,12 @@ const (
 	fleetProofSize, fleetLinkRate               = 206_000, 118e6 / fleetScale
 	// Each honest block takes three bursts of fleetHopSize bytes from a relay's link.
 	fleetHopSize, fleetHopDelay = 24e6 / fleetScale, 300 * time.Millisecond
-	// The relay that finds the proof sends it to the others within fleetProofSpread, apart from the round trips.
-	fleetProofSpread = 250 * time.Millisecond
-	// A relay with four cores notifies its subscribers within subscriberSpread, and its standbys within standbySpread from standbyDelay on.
-	subscriberSpread, standbyDelay, standbySpread = 100 * time.Millisecond, 500 * time.Millisecond, 1100 * time.Millisecond
+	// The relay that finds the proof sends it to the others within half of maxProofSpread, apart from the round trips. At the peak it needs all of it.
+	maxProofSpread = time.Second
+	// A relay notifies its subscribers within subscriberSpread, and its standbys from standbyDelay on, in standbyStepCount steps.
+	subscriberSpread, standbyDelay, standbyStepInterval, standbyStepCount = 100 * time.Millisecond, 500 * time.Millisecond, 50 * time.Millisecond, 80
+	// It takes relayCoreCount steps at once while its link has at most maxLeadBacklog to send.
+	relayCoreCount, maxLeadBacklog = 4, time.Second
 	// minPacedSize is what the answer to a request for part 0 takes from a relay's link.
 	minPacedSize = 4 << 10
 )
@@ -108,6 +110,10 @@ func (n *fleetNode) summarizeTransfers(hash header.Hash) (summary transferSummar
 	return summary
 }
 
+func (n *fleetNode) sendNotice(index int, sentAt time.Time) {
+	n.scheduleEvent(sentAt.Add(n.getDelay(index)), func() { n.handleNotice(index) })
+}
+
 func (n *fleetNode) handleNotice(index int) {
 	if n.isRejected {
 		return
@@ -174,6 +180,21 @@ func (r *fleetRun) scheduleHonestBlocks() {
 	}
 }
 
+func (r *fleetRun) scheduleStandbyNotices(relayIndex int, start time.Time, notices []func()) {
+	groupSize, sentCount := 1+len(notices)/standbyStepCount, 0
+	for stepIndex := range standbyStepCount {
+		r.scheduleEvent(start.Add(time.Duration(stepIndex)*standbyStepInterval), func() {
+			endIndex := (stepIndex + 1) * groupSize
+			if r.busyUntil[relayIndex].Sub(r.now) <= maxLeadBacklog {
+				endIndex = sentCount + relayCoreCount*groupSize
+			}
+			for ; sentCount < min(endIndex, len(notices)); sentCount++ {
+				notices[sentCount]()
+			}
+		})
+	}
+}
+
 // runFleet returns with sorted latencies, which count from the time at which the first honest relay has the proof.
 func (m fleetModel) runFleet(t *testing.T) *fleetRun {
 	rejected, random := header.Header{Height: 1, Commitment: square.Commitment{BlockLength: 1}}, rand.New(rand.NewPCG(1, 0))
@@ -184,9 +205,10 @@ func (m fleetModel) runFleet(t *testing.T) *fleetRun {
 	var proofTimes [fleetRelayCount]time.Time
 	for relayIndex := range proofTimes {
 		if proofTimes[relayIndex] = r.start; relayIndex != finderIndex {
-			proofTimes[relayIndex] = r.start.Add(regionRoundTrips[finderIndex][relayIndex%3]*3/2 + drawDuration(fleetProofSpread))
+			proofTimes[relayIndex] = r.start.Add(regionRoundTrips[finderIndex][relayIndex%3]*3/2 + drawDuration(maxProofSpread*time.Second/m.blockInterval))
 		}
 	}
+	var standbyNotices [fleetRelayCount][]func()
 	for nodeIndex := range fleetNodeCount {
 		n := &fleetNode{fleetRun: r, region: nodeIndex % 3}
 		n.relayIndices = random.Perm(fleetRelayCount)[:len(n.sources)]
@@ -198,10 +220,15 @@ func (m fleetModel) runFleet(t *testing.T) *fleetRun {
 			case r.isColluding(relayIndex):
 				noticeAt = r.start.Add(-m.colluderLead)
 			case index > 0:
-				noticeAt = proofTimes[relayIndex].Add(standbyDelay + drawDuration(standbySpread))
+				standbyNotices[relayIndex] = append(standbyNotices[relayIndex], func() { n.sendNotice(index, r.now) })
+				continue
 			}
-			r.scheduleEvent(noticeAt.Add(n.getDelay(index)), func() { n.handleNotice(index) })
+			n.sendNotice(index, noticeAt)
 		}
+	}
+	for relayIndex, notices := range standbyNotices {
+		random.Shuffle(len(notices), func(i, j int) { notices[i], notices[j] = notices[j], notices[i] })
+		r.scheduleStandbyNotices(relayIndex, proofTimes[relayIndex].Add(standbyDelay), notices)
 	}
 	for r.scheduleHonestBlocks(); len(r.events) > 0; {
 		event := heap.Pop(&r.events).(modelEvent)
@@ -220,9 +247,10 @@ func TestFleetOfTheLargeLoadRejectsInTimeWithoutDuplicateProofs(t *testing.T) {
 		maxLatency time.Duration
 	}{
 		{"honest entries", fleetModel{steady, 0, 0, false}, 3 * time.Second},
+		{"honest entries at the peak", fleetModel{peak, 0, 0, false}, 4 * time.Second},
 		{"silent colluders", fleetModel{steady, third, 0, false}, 4500 * time.Millisecond},
 		{"false notices", fleetModel{steady, third, time.Millisecond, false}, 5500 * time.Millisecond},
-		{"truncated proofs at the peak", fleetModel{peak, third, time.Millisecond, true}, 6500 * time.Millisecond},
+		{"truncated proofs at the peak", fleetModel{peak, third, time.Millisecond, true}, 7 * time.Second},
 	} {
 		r := test.model.runFleet(t)
 		if len(r.latencies) != fleetNodeCount {

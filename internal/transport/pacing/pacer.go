@@ -70,6 +70,13 @@ func (p *Pacer) ReserveSustained(size int) time.Duration { return p.reserve(size
 // WaitSustained returns when the caller may write size bytes of such a burst.
 func (p *Pacer) WaitSustained(size int) { time.Sleep(p.ReserveSustained(size)) }
 
+// GetBacklog returns how long the reserved bytes still need.
+func (p *Pacer) GetBacklog() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return max(0, time.Until(p.busyUntil))
+}
+
 // GetRate returns the limit in bytes per second, or 0 if there is none.
 func (p *Pacer) GetRate() float64 {
 	p.mutex.Lock()

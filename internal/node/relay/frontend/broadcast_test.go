@@ -11,6 +11,7 @@ import (
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/transport/lightlink"
+	"github.com/baltra/dasnet/internal/transport/pacing"
 )
 
 // noticeConn records when each fraud notice was written.
@@ -29,8 +30,9 @@ func (c *noticeConn) Write(data []byte) error {
 }
 
 func newBroadcastFrontend(t *testing.T, standbyCount int, getHead func() uint64) (*Frontend, []noticeConn) {
-	f := &Frontend{clients: newClientTable(nil, nil), sessionContext: t.Context(), getHead: getHead, broadcastWriteRate: writeRatePerCore}
+	f := &Frontend{clients: newClientTable(nil, nil), sessionContext: t.Context(), getHead: getHead, coreCount: 1}
 	limit := outbox.NewLimit(budget.NewAccount(budget.OutboxSize), nil)
+	f.outboxLimit, limit.Pacer = limit, new(pacing.Pacer)
 	conns := make([]noticeConn, standbyCount)
 	for index := range conns {
 		f.clients.add(&client{outbox: outbox.New(&conns[index], limit)})
@@ -88,11 +90,7 @@ func TestWritesToStandbysLeadBetweenBlocksAndYieldOnlyThatLead(t *testing.T) {
 			head.Store(phase.head)
 			time.Sleep(phase.duration)
 			synctest.Wait()
-			writeCount := 0
-			for index := range conns {
-				writeCount += conns[index].writeCount
-			}
-			if percent := 100 * writeCount / standbyCount; percent < phase.minPercent || percent > phase.maxPercent {
+			if percent := 100 * countWrites(conns) / standbyCount; percent < phase.minPercent || percent > phase.maxPercent {
 				t.Errorf("%d%% of the writes after phase %+v", percent, phase)
 			}
 		}
@@ -104,7 +102,7 @@ func TestRelayWithFourCoresNotifiesSubscribersAtOnceAndStandbysAfterTheirLead(t 
 	synctest.Test(t, func(t *testing.T) {
 		const subscriberCount, standbyCount = 780, 8600
 		f, standbys := newBroadcastFrontend(t, standbyCount, func() uint64 { return 1 }) // That block is never delivered.
-		f.broadcastWriteRate *= 4
+		f.coreCount = 4
 		subscribers, start := make([]noticeConn, subscriberCount), time.Now()
 		for index := range subscribers {
 			c := &client{outbox: outbox.New(&subscribers[index], outbox.NewLimit(budget.NewAccount(budget.OutboxSize), nil))}
@@ -128,4 +126,36 @@ func TestRelayWithFourCoresNotifiesSubscribersAtOnceAndStandbysAfterTheirLead(t 
 		requireNotices(subscribers, 0, 100*time.Millisecond)
 		requireNotices(standbys, subscriberSpread, 1600*time.Millisecond)
 	})
+}
+
+func TestRelayWithABacklogNotifiesStandbysOnlyAtTheEvenRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const standbyCount = 8600
+		f, conns := newBroadcastFrontend(t, standbyCount, func() uint64 { return 0 })
+		f.coreCount = 4
+		// A distant peer gives the pacer its first rate, of 118 MB/s.
+		f.outboxLimit.Pacer.AddSocket(pacing.Socket{ReadCounters: func() pacing.Counters { return pacing.Counters{MinRoundTrip: time.Second} }})
+		f.outboxLimit.Pacer.Reserve(1 << 20)
+		f.outboxLimit.Pacer.ReserveSustained(3 * 118e6)
+		f.Broadcast(&lightproto.FraudNotice{Height: 1, ProofSize: 1})
+		// The backlog exceeds maxLeadBacklog for 2 s, in which an even rate writes half. The rest then takes 0.5 s.
+		for _, phase := range []struct {
+			duration               time.Duration
+			minPercent, maxPercent int
+		}{{1990 * time.Millisecond, 48, 52}, {550 * time.Millisecond, 100, 100}} {
+			time.Sleep(phase.duration)
+			synctest.Wait()
+			if percent := 100 * countWrites(conns) / standbyCount; percent < phase.minPercent || percent > phase.maxPercent {
+				t.Errorf("%d%% of the writes after phase %+v", percent, phase)
+			}
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+func countWrites(conns []noticeConn) (writeCount int) {
+	for index := range conns {
+		writeCount += conns[index].writeCount
+	}
+	return writeCount
 }

@@ -51,8 +51,7 @@ type Frontend struct {
 	gapQueries  missingHeightsQueries
 	outboxLimit *outbox.Limit
 	broadcastAt atomic.Pointer[time.Time] // Of the last evidence.
-	// broadcastWriteRate is in writes per second.
-	broadcastWriteRate int
+	coreCount   int
 
 	isReady                       atomic.Bool
 	oldestHeight, deliveredHeight atomic.Uint64
@@ -69,7 +68,7 @@ func New(runtime *service.Runtime, replica *dispersal.Replica, records *catalog.
 		clients: newClientTable(handlers.Subscribe, runtime.CountDrop), monitors: newMonitorTable(len(runtime.Network.Relays)),
 		outboxLimit: outbox.NewLimit(runtime.Budgets.Get(budget.Outboxes), func() { runtime.CountDrop("client_not_reading") }),
 	}
-	f.outboxLimit.Pacer, f.broadcastWriteRate = runtime.GetPacer(), writeRatePerCore*goruntime.GOMAXPROCS(0)
+	f.outboxLimit.Pacer, f.coreCount = runtime.GetPacer(), goruntime.GOMAXPROCS(0)
 	f.sessionContext, f.endSessions = context.WithCancel(context.Background())
 	f.clients.registerMetrics(runtime.Metrics)
 	return f
