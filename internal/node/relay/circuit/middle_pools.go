@@ -39,7 +39,8 @@ type replyPool struct {
 	hasQuorum      bool
 	quorumDuration time.Duration
 	quorumAt       rounds.Time
-	isRated        bool
+	// isDeferred is set if too many pushes trailed at first, so that they are rated at twice the lag.
+	isDeferred, isRated bool
 }
 
 func (m *middle) getPool(key blockKey) *replyPool {
@@ -191,7 +192,11 @@ func (m *middle) ratePushes(pool *replyPool, now rounds.Time) (hasDeadline bool)
 	if pool.pushes.quorumAt == 0 {
 		return false
 	}
-	if pool.isRated = now-pool.quorumAt >= m.Monitor.GetTrailingLag(pool.quorumDuration) || m.countMissingPushes(pool) == 0; pool.isRated {
+	lag, missingCount := m.Monitor.GetTrailingLag(pool.quorumDuration), m.countMissingPushes(pool)
+	if pool.isDeferred = pool.isDeferred || now-pool.quorumAt >= lag && !m.Monitor.AreOutliers(missingCount); pool.isDeferred {
+		lag *= 2
+	}
+	if pool.isRated = now-pool.quorumAt >= lag || missingCount == 0; pool.isRated {
 		m.Monitor.RatePushes(pool.hasPushed, pool.quorumDuration)
 	}
 	return !pool.isRated

@@ -2,7 +2,6 @@ package frontend
 
 import (
 	"maps"
-	"math"
 	"runtime"
 	"sync"
 	"time"
@@ -196,14 +195,10 @@ func (t *clientTable) permitWaiting(c *client) bool {
 	return true
 }
 
-func (t *clientTable) dismiss(share float64) {
+func (t *clientTable) dismiss() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	count := int(math.Ceil(share * float64(len(t.subscriptions))))
 	for c := range t.subscriptions {
-		if count--; count < 0 {
-			return
-		}
 		t.endSubscription(c, false)
 		t.requestTimes[c] = time.Time{}
 		t.refuse(c, "client_dismissed", lightproto.Refusal{RetryDelay: fullRetryDelay, Reason: lightproto.RefusalDismissed})

@@ -132,8 +132,8 @@ func (f *Frontend) UpdateDownRelays(getDownRelays func() wire.Bitmap) {
 // GetDownRelays returns the value that UpdateDownRelays read last.
 func (f *Frontend) GetDownRelays() wire.Bitmap { return f.monitors.getDownRelays() }
 
-// Dismiss sends a share of the subscribers, rounded up, to other entries. It calls Subscription.End.
-func (f *Frontend) Dismiss(share float64) { f.clients.dismiss(share) }
+// Dismiss sends the subscribers to other entries. It calls Subscription.End.
+func (f *Frontend) Dismiss() { f.clients.dismiss() }
 
 // CountConnections returns the number of connected light nodes.
 func (f *Frontend) CountConnections() int { return len(f.clients.listOutboxes()) }

@@ -49,7 +49,7 @@ type Monitor struct {
 	roundTrips []roundTripMeter
 
 	changeHandlers []func(relayIndex int, isUp bool)
-	dismiss        func(share float64)
+	dismiss        func()
 
 	mutex    sync.Mutex
 	now      rounds.Time
@@ -73,7 +73,7 @@ type Table struct {
 	silentRelays, suspectedRelays wire.Bitmap
 	ratings                       []relayproto.Rating
 	failover                      Failover
-	isSelfExcluded                bool
+	ownRating                     relayproto.Rating
 }
 
 func (t *Table) countUndecided() int { return t.suspectedRelays.Count() - t.silentRelays.Count() }
@@ -136,8 +136,8 @@ func (m *Monitor) OnChange(handler func(relayIndex int, isUp bool)) {
 	m.changeHandlers = append(m.changeHandlers, handler)
 }
 
-// OnDismissal sets the handler that sends a share of the subscribers to other entries. Call it before the mesh starts.
-func (m *Monitor) OnDismissal(handler func(share float64)) { m.dismiss = handler }
+// OnDismissal sets the handler that sends the subscribers to other entries. Call it before the mesh starts.
+func (m *Monitor) OnDismissal(handler func()) { m.dismiss = handler }
 
 // Run measures the relay's load until ctx ends. yield returns once the other runnable work has had its turn.
 func (m *Monitor) Run(ctx context.Context, yield func()) {
@@ -176,7 +176,7 @@ func (m *Monitor) CanServe() bool {
 	if time.Since(m.startedAt) < startUpTimeout {
 		return table.DownRelays.Count() == 0
 	}
-	return !table.isSelfExcluded && len(m.relays)-table.DownRelays.Count() >= m.links.Runtime.Network.RelayQuorum()
+	return table.ownRating != relayproto.RatingExcluded && len(m.relays)-table.DownRelays.Count() >= m.links.Runtime.Network.RelayQuorum()
 }
 
 // FindQuorumValue returns the highest value that half of the relays reach. This relay reaches
@@ -203,7 +203,7 @@ func (m *Monitor) update(modify func()) {
 	hasNewSuspect := table.countUndecided() > 0 && table.suspectedRelays.Count() > previous.suspectedRelays.Count()
 	for relayIndex, incarnation := range table.Incarnations {
 		before, after := previous.ratings[relayIndex], table.ratings[relayIndex]
-		if (hasNewSuspect || after != before && max(before, after) == relayproto.RatingExcluded) && m.links.IsConnected(relayIndex) {
+		if (hasNewSuspect || after != before) && m.links.IsConnected(relayIndex) {
 			m.links.Rounds.RequestWrite(relayIndex)
 		}
 		if incarnation != previous.Incarnations[relayIndex] || table.silentRelays.Has(relayIndex) != previous.silentRelays.Has(relayIndex) {
@@ -218,7 +218,7 @@ func (m *Monitor) buildTable() *Table {
 	relayCount := len(m.relays)
 	table := &Table{
 		Incarnations: make([]onion.Incarnation, relayCount), Weights: make([]uint8, relayCount),
-		ratings: make([]relayproto.Rating, relayCount), failover: m.failover, isSelfExcluded: m.findOwnRating() == relayproto.RatingExcluded,
+		ratings: make([]relayproto.Rating, relayCount), failover: m.failover, ownRating: m.findOwnRating(),
 	}
 	var down, silent, suspected []int
 	for index := range m.relays {
@@ -282,6 +282,7 @@ func (m *Monitor) handleHeartbeat(relayIndex int, heartbeat relayproto.Heartbeat
 
 // CheckDeadlines implements rounds.Participant.
 func (m *Monitor) CheckDeadlines(now rounds.Time) (hasDeadline bool) {
+	var mustDismiss bool
 	m.update(func() {
 		m.updateLoads(now - m.now)
 		m.now = now
@@ -296,7 +297,11 @@ func (m *Monitor) CheckDeadlines(now rounds.Time) (hasDeadline bool) {
 			m.relays[index].expireFaults(now)
 		}
 		m.clearWeights()
+		mustDismiss = m.mustDismiss()
 	})
+	if mustDismiss {
+		m.dismiss()
+	}
 	return hasDeadline
 }
 
@@ -306,8 +311,5 @@ func (m *Monitor) QueueFrames(s *rounds.Step) {
 		return
 	}
 	m.updateStallMargins()
-	var share float64
-	if m.update(func() { share = m.raiseWeights() }); share > 0 {
-		m.dismiss(share)
-	}
+	m.update(m.raiseWeights)
 }

@@ -22,13 +22,16 @@ const (
 	probationLength, minLoadGap = 8, 30
 	// A cleared weight rises by weightIncrement per tick, but light nodes see only multiples of weightStep: one step every two minutes.
 	weightIncrement, weightStep = 1.0 / 8, 8
-	// dismissedShare of its subscribers leave in each tick between two blocks while half of the relays give a relay no weight.
-	dismissedShare = 1.0 / 2
 )
 
 // GetTrailingLag returns the lag from which a push trails, for a block that half of the relays pushed quorumDuration after its header.
 func (m *Monitor) GetTrailingLag(quorumDuration time.Duration) time.Duration {
 	return max(minTrailingLag+m.GetMaxStallMargin()/stallRoundTripCount, time.Duration(trailingRatio*float64(quorumDuration)))
+}
+
+// AreOutliers reports whether trailingCount pushes are few enough to show slow relays.
+func (m *Monitor) AreOutliers(trailingCount int) bool {
+	return trailingCount <= len(m.relays)/outlierRatio
 }
 
 // RatePushes follows a certified block whose missing pushes trail. The next heartbeats report their senders.
@@ -57,7 +60,7 @@ func (m *Monitor) RatePushes(hasPushed []bool, quorumDuration time.Duration) {
 		}
 	}
 	var reported wire.Bitmap
-	if trailingCount > len(m.relays)/outlierRatio {
+	if !m.AreOutliers(trailingCount) {
 		m.undecidedIndices = nil
 	} else if len(m.undecidedIndices) > 0 {
 		reported = wire.NewBitmap(len(m.relays), m.undecidedIndices)
@@ -100,20 +103,23 @@ func (p *peerState) getWeight() uint8 {
 }
 
 // SetDeliveredHeight follows each check of the entry, which has every reply up to height.
-func (m *Monitor) SetDeliveredHeight(height uint64) { m.deliveredHeight.Store(height) }
+func (m *Monitor) SetDeliveredHeight(height uint64) {
+	if m.deliveredHeight.Swap(height) != height && m.GetTable().ownRating == relayproto.RatingTrailing {
+		m.links.Rounds.WakeUp()
+	}
+}
 
-// raiseWeights returns the share of this relay's subscribers that it must dismiss in this tick. During a block, they would request its samples again.
-func (m *Monitor) raiseWeights() (share float64) {
+// mustDismiss lets a relay without a weight deliver the newest block first, which its subscribers would otherwise request again.
+func (m *Monitor) mustDismiss() bool {
+	rating := m.findOwnRating()
+	return rating == relayproto.RatingExcluded || rating == relayproto.RatingTrailing && m.deliveredHeight.Load() >= m.period.height
+}
+
+// raiseWeights runs once per tick.
+func (m *Monitor) raiseWeights() {
 	for index := range m.relays {
 		m.relays[index].weight = min(m.relays[index].weight+weightIncrement, lightproto.FullWeight)
 	}
-	switch rating := m.findOwnRating(); {
-	case rating == relayproto.RatingExcluded:
-		return 1
-	case rating == relayproto.RatingTrailing && m.deliveredHeight.Load() >= m.period.height:
-		return dismissedShare
-	}
-	return 0
 }
 
 // findOwnRating returns the worst rating that half of the relays give this one, at least.

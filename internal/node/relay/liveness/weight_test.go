@@ -84,12 +84,12 @@ func TestSubscribersAreDismissedBetweenBlocksAndNotForAMinority(t *testing.T) {
 		rating        relayproto.Rating
 		raterCount    int
 		isDuringBlock bool
-		expected      float64
+		expected      bool
 	}{
-		{relayproto.RatingExcluded, relayCount/2 - 1, false, 0},
-		{relayproto.RatingExcluded, relayCount - 1, true, 1},
-		{relayproto.RatingTrailing, relayCount - 1, true, 0},
-		{relayproto.RatingTrailing, relayCount - 1, false, dismissedShare},
+		{relayproto.RatingExcluded, relayCount/2 - 1, false, false},
+		{relayproto.RatingExcluded, relayCount - 1, true, true},
+		{relayproto.RatingTrailing, relayCount - 1, true, false},
+		{relayproto.RatingTrailing, relayCount - 1, false, true},
 	} {
 		m := newTestMonitor(relayCount)
 		for index := range test.raterCount {
@@ -98,8 +98,8 @@ func TestSubscribersAreDismissedBetweenBlocksAndNotForAMinority(t *testing.T) {
 		if test.isDuringBlock {
 			m.RecordPushQuorum(1)
 		}
-		if share := m.raiseWeights(); share != test.expected {
-			t.Errorf("%+v: the dismissed share is %v", test, share)
+		if m.mustDismiss() != test.expected {
+			t.Errorf("%+v: mustDismiss is %t", test, m.mustDismiss())
 		}
 	}
 }
