@@ -44,6 +44,16 @@ func TestOnlyZeroWeightMovesAnOpenCircuit(t *testing.T) {
 	}
 }
 
+func TestDrainedCircuitSharesAnExitIfTheRosterHasNoUnusedOne(t *testing.T) {
+	s := newSimulation(t, 18)
+	s.publishBlocks(1)
+	slowIndex := s.findCovering(0, 2).Exit
+	s.setWeight(0, func(relayIndex int) bool { return relayIndex == slowIndex })
+	if circuits := s.listCircuits(); slices.ContainsFunc(circuits, func(c testCircuit) bool { return c.Exit == slowIndex || c.Middle == slowIndex }) {
+		t.Errorf("the circuits are %v, expected none through relay %d", circuits, slowIndex)
+	}
+}
+
 // Exits avoid the node's contacts, and middles the exit, so the expected share is that among the remaining relays.
 func TestPathsFollowTheWeights(t *testing.T) {
 	const trialCount, relayCount = 100_000, 18

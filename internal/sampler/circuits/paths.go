@@ -39,6 +39,8 @@ type relayTraits struct {
 	useCount int
 	// isUntested is set, while any relay is suspect, unless the relay is on a working circuit.
 	isUntested, isContact, wasContact bool
+	// hasZeroWeight outweighs useCount, because in a small roster the only unused relay may be the slow one.
+	hasZeroWeight bool
 	// lacksSpareKey is set if the circuit is urgent and the relay would need a key agreement.
 	lacksSpareKey bool
 }
@@ -86,6 +88,7 @@ func (t *Table) listTraits(c *circuit, keys spareKeys, getPosition func(*circuit
 		traits[relayIndex] = relayTraits{
 			isUntested: hasSuspects && !slices.Contains(t.workingRelays, relayIndex), lacksSpareKey: !c.isRenewal,
 			isContact: t.connections.IsContact(relayIndex), wasContact: t.connections.WasContact(relayIndex),
+			hasZeroWeight: t.failover.GetWeight(relayIndex) == 0,
 		}
 	}
 	for _, key := range keys {
@@ -145,7 +148,7 @@ func (t *Table) chooseExit(c *circuit) int {
 		}
 		lacksCache := needsCache && !custody.IsCachedByRelay(len(traits), relayIndex, c.Class)
 		return relay.rankUsability(relayIndex == c.Entry, t.failover.IsDown(relayIndex)) +
-			step.EncodePenalties(relay.isContact, relay.wasContact, lacksCache, relay.useCount > 0, relay.isUntested, relay.lacksSpareKey)
+			step.EncodePenalties(relay.isContact, relay.wasContact, lacksCache, relay.hasZeroWeight, relay.useCount > 0, relay.isUntested, relay.lacksSpareKey)
 	})
 }
 
@@ -167,7 +170,7 @@ func (t *Table) chooseMiddle(c *circuit) int {
 			relay.failureCount -= relay.useCount // Unlike an exit, a working middle may carry all classes.
 		}
 		return relay.rankUsability(relayIndex == c.Entry || relayIndex == c.Exit, t.failover.Incarnations()[relayIndex] == 0) +
-			step.EncodePenalties(relay.isUntested, relay.useCount > 0, relay.lacksSpareKey)
+			step.EncodePenalties(relay.isUntested, relay.hasZeroWeight, relay.useCount > 0, relay.lacksSpareKey)
 	})
 }
 
