@@ -1,6 +1,6 @@
 # Slow relays shed circuits between blocks, and silence needs no certificate
 
-Draining and the ratings in this entry were later [deleted](relays-at-the-large-load.md#draining-is-deleted). The failure detection stayed.
+Draining and the ratings in this entry were later [deleted](relays-at-the-large-load.md#draining-is-deleted). The failure detection stayed, and draining [returned with another trigger](draining-slow-relays.md).
 
 ## Problem
 
