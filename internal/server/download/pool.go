@@ -162,13 +162,16 @@ func compareLastData(left, right *Download) int {
 
 func (d *Download) hasPriority() bool { return d.getCharge() == chargePriority }
 
-// isServedBefore orders waiters: those with priority first, then those with all rows, and then by height.
+// isServedBefore orders waiters: those with priority first, then those with all rows, then the producer's blocks, and then by height.
 func (d *Download) isServedBefore(other *Download) bool {
 	if hasPriority := d.hasPriority(); hasPriority != other.hasPriority() {
 		return hasPriority
 	}
 	if hasBlock := d.hasBufferedBlock(); hasBlock != other.hasBufferedBlock() {
 		return hasBlock
+	}
+	if isRecovered := d.isRepublished.Load(); isRecovered != other.isRepublished.Load() {
+		return !isRecovered
 	}
 	return d.header.Height < other.header.Height
 }

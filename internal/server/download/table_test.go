@@ -3,6 +3,7 @@ package download
 import (
 	"bytes"
 	"context"
+	"runtime"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -226,6 +227,30 @@ func TestOfferedBlocksBeyondAllBuffersDoNotBlockANewBlock(t *testing.T) {
 		time.Sleep(pollInterval)
 		if f.requireVerified(newHeight); servicetest.CountDrops(t, f.Runtime, "row_buffer_full") == 0 {
 			t.Error("no recovered row was dropped, expected the buffers to be full")
+		}
+	})
+}
+
+func TestNewBlockGetsADecoderBeforeRecoveredOnes(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const newHeight = 7
+		largest := f.extendBlock(square.MaxBlockLength)
+		f.startOffered(newHeight-1, largest)
+		requireNoError(t, f.decodeSlots.Acquire(t.Context(), int64(min(maxConcurrentDecodes, runtime.GOMAXPROCS(0)))))
+		for height := uint64(1); height <= newHeight; height++ {
+			flags := dispersalproto.RowsRepair
+			if height == newHeight {
+				flags = 0
+			}
+			for linkIndex := range linkCount {
+				f.sendFlaggedShare(linkIndex, height, largest, flags)
+			}
+			time.Sleep(2 * pollInterval)
+		}
+		f.Cancel(header.Header{Height: 1, Commitment: largest.Commitment()}.Hash()) // It frees one of the four decoders.
+		time.Sleep(2 * pollInterval)
+		if !f.Get(header.Header{Height: newHeight, Commitment: largest.Commitment()}.Hash()).getProgress().hasEnoughRows() {
+			t.Error("the new block still waits for a decoder")
 		}
 	})
 }
