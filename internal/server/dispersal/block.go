@@ -1,6 +1,8 @@
 package dispersal
 
 import (
+	"errors"
+
 	"github.com/baltra/dasnet/internal/protocol/header"
 	"github.com/baltra/dasnet/internal/protocol/roster"
 	"github.com/baltra/dasnet/internal/server/admission"
@@ -57,21 +59,24 @@ func (r *Replica) reportBlock(record ledger.Record, extended *square.Square) {
 // PublishBlock disperses a recovered block again, as the producer would, and
 // returns after OnBlock. The caller keeps ownership of extended.
 func (r *Replica) PublishBlock(blockHeader header.Header, extended *square.Square) {
-	if err := r.publishBlock(blockHeader, extended.AppendBlock(nil)); err != nil {
+	if err := r.publishBlock(blockHeader, extended); err != nil {
 		r.runtime.Logger.Warn("block not published", "height", blockHeader.Height, "error", err)
 	}
 }
 
-func (r *Replica) publishBlock(blockHeader header.Header, block []byte) error {
+func (r *Replica) publishBlock(blockHeader header.Header, rebuilt *square.Square) error {
+	if rebuilt.Commitment() != blockHeader.Commitment {
+		return errors.New("the square does not match the header's commitment")
+	}
 	if _, _, err := r.storeCandidate(admission.Candidate{Record: ledger.Record{Header: blockHeader}, Origin: admission.OriginData}); err != nil {
 		return err
 	}
-	extended, err := blockHeader.Commitment.Extend(block)
+	if r.cache.GetBlock(blockHeader.Hash()) == nil {
+		broadcast.Republish(r.runtime, blockHeader, rebuilt)
+	}
+	extended, err := blockHeader.Commitment.Extend(rebuilt.AppendBlock(nil)) // The cache owns this copy.
 	if err != nil {
 		return err
-	}
-	if hash := blockHeader.Hash(); r.cache.GetBlock(hash) == nil {
-		broadcast.Republish(r.runtime, blockHeader, extended)
 	}
 	return r.acceptBlock(blockHeader, extended, false)
 }
