@@ -56,6 +56,37 @@ One run each on 8 cores, with temporary log lines. Times are medians, in seconds
 What remains is 1.4 s until the first light nodes have reconnected, 1.8 s for offers and two checks on the way to them, and 3 s for uploads over three hops.
 The exits' hold takes 2 s from the last upload, and scattering and collecting 1.1 s. P5 needs the last two.
 
+## Busy machines
+
+All runs here are single ones on 8 cores of a shared machine, whose load varied between them.
+
+**Earlier calls weakened P5.** The exits' hold ended 16 s after the first cell, which was now over 2 s earlier. On a saturated machine `linkability-recovery-many` reached that limit, and the guesser named
+uploaders at 1.20 times chance, too close to exclude 1.25. The limit is now 18 s, and an entry's repeat waits 2 s longer too. The next saturated run reached the limit again, and scored 1.10 with a rebuild in 26.2 s.
+
+**A long hold multiplied the collectors.** They double every 7 s, so in a slow run of `light-recovery-many` storage nodes collected 447 times for 70 blocks. The first wave took from 16 to 26 s, and the second was lost.
+A collector that joins during the hold now gives the earlier ones 3 s. The next run, on a less busy machine, collected 137 times, where the takeover would have made it 280, and took 20.4 s.
+A block that needs 3 s or more for its collection and its turn has no such wait, because two silent collectors would then cost it P1.
+The scenario still needs two waves in series, and misses P1 if its wallets get too few cores.
+
+## On separate machines
+
+One run with 75 storage nodes, 48 relays and 38,000 wallets, without AVX-512. All four new blocks were certified, after 2.6 to 5.2 s, and their p99 was 7.8 to 11.7 s. **P1 was still missed:**
+the first block was read after 16.0 s, and 2 of 15 after 31.1 and 31.2 s.
+
+| Seconds after the restart | Step |
+|---|---|
+| 1.7 | Collectors call |
+| 2 to 6 | Uploads |
+| 6 to 12 | The hold, scattering and collecting |
+| 12 to 29 | Dispersal of 15 recovered and 4 new blocks: 0.85 s each, against 0.57 |
+| Up to 31.2 | The last reads |
+
+Storage nodes were idle for 13% of the dispersal, and the busiest for 1%. At this size 60 collections fall on 75 nodes instead of 200, and one node with four finished its last after 28.8 s.
+A verification took 0.65 s on average, and slow nodes dropped 15,698 recovered rows. Two changes followed, which have tests but no measurement:
+
+- Blocks that waited for a decoder were served by height, so a new one came after every buffered block of the wave. It now comes first.
+- A collector extended the block again, for its cache, before it sent the first row. It now sends first.
+
 ## Dials
 
 They were a wrong guess. 130,000 light nodes, with the replaced ones, need 12 connections each: 1.56 million dials. A node uploads through its first connection, and the other eleven [yield when relays are slow](bugs/yield-after-a-total-loss.md).
@@ -73,3 +104,5 @@ A node that subscribes between the end of a call and that block's certificate st
 |---|---|
 | Collectors pace themselves by the blocks that arrive | With links at 65% of the assumed rate, the backlog stayed in the forwarders' queues, and the wave took 17.0 s against a limit of about 16.5 s |
 | Fewer parity rows for a recovered block | It has no repair by a producer, so silent forwarders would cause pulls. The gain is at most a fifth |
+| Relays get a wave after all storage nodes | Storage nodes would have the last block about 4 s earlier, by count, which makes this the next thing to try. But a relay takes a late block for a withheld one, and rebuilds it or releases more cells |
+| Waves of 128 small blocks | It would fit `light-recovery-many` into one. An entry's uploads for 64 blocks already exceed its queue if they arrive at once |
