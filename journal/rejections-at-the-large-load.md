@@ -82,6 +82,10 @@ The model, with the proof spreading over 0.9 s, or 1.4 s at twice the block rate
 
 Colluders that announce the proof are unaffected: 5.3 s, and 6.9 s with truncated proofs at twice the rate.
 
+**A colluder could renew its stale notice.** Its 64 false notices deferred the one of the concealed proof, and a repetition then counted as new, so the node did not ask the first honest standby at once.
+A repeated notice now keeps its first time. In a devnet with 36 relays, 1,000 wallets and a disclosure that takes 3 s, the last rejection followed the proof after 2.2 s in two runs before, and 0.2 s in two after.
+A colluder that times its first notice well still causes that wait.
+
 ## The reference load
 
 One run each of 9b6c593e at half size, with 96 one-core relays and 25,000 wallets.

@@ -143,10 +143,13 @@ func (p *proofSource) hasOffer(hash header.Hash) bool {
 	return p.findTransfer(hash) != nil || slices.ContainsFunc(p.offers, func(offer proofOffer) bool { return offer.hash == hash })
 }
 
+// addOffer keeps the time of a deferred notice of the same proof, so a relay cannot make its stale notice current by repeating it.
 func (p *proofSource) addOffer(offer proofOffer) (isNew bool) {
-	isDuplicate := func(other proofOffer) bool { return other.hash == offer.hash }
 	if isNew = !p.hasOffer(offer.hash); isNew {
-		p.offers, p.deferredOffers = append(p.offers, offer), slices.DeleteFunc(p.deferredOffers, isDuplicate)
+		if index := slices.IndexFunc(p.deferredOffers, func(other proofOffer) bool { return other.hash == offer.hash }); index >= 0 {
+			offer.noticedAt, p.deferredOffers = p.deferredOffers[index].noticedAt, slices.Delete(p.deferredOffers, index, index+1)
+		}
+		p.offers = append(p.offers, offer)
 	}
 	if len(p.offers) > maxProofOfferCount {
 		p.deferredOffers = append(p.deferredOffers[max(0, len(p.deferredOffers)+1-maxDeferredOfferCount):], p.offers[0])

@@ -179,3 +179,19 @@ func TestProofsArriveInTimeAndOnceFromHonestRelays(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedNoticeOfADeferredProofStaysStale(t *testing.T) {
+	var source proofSource
+	start, concealed := time.Unix(1_800_000_000, 0), header.Hash{1}
+	source.addOffer(proofOffer{hash: concealed, noticedAt: start})
+	for index := range maxProofOfferCount {
+		source.addOffer(proofOffer{hash: header.Hash{2, byte(index)}, noticedAt: start})
+	}
+	now := start.Add(staleNoticeAge)
+	if !source.addOffer(proofOffer{hash: concealed, noticedAt: now}) || !source.hasOffer(concealed) {
+		t.Fatal("the repeated notice did not restore the deferred offer")
+	}
+	if source.hasCurrentNotice(now, concealed) {
+		t.Errorf("the notice is current %v after the first, expected it to be stale", staleNoticeAge)
+	}
+}
