@@ -34,12 +34,17 @@ func Allocate(size int) []byte {
 // page faults do not delay the callers of Allocate.
 func Reserve(size, count int) {
 	for range count - sharedFreeList.countBuffers(size) {
-		reserved := make([]byte, size)
-		for offset := 0; offset < size; offset += os.Getpagesize() { // Unlike clear, this can be preempted.
-			reserved[offset] = 0
-		}
-		Recycle(reserved)
+		Recycle(AllocateResident(size))
 	}
+}
+
+// AllocateResident returns a new buffer of size bytes whose pages have all been written.
+func AllocateResident(size int) []byte {
+	buffer := make([]byte, size)
+	for offset := 0; offset < size; offset += os.Getpagesize() { // Unlike clear, this can be preempted.
+		buffer[offset] = 0
+	}
+	return buffer
 }
 
 // Recycle takes ownership of the whole capacity of buffer, which may be nil.

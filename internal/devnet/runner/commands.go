@@ -64,6 +64,9 @@ func (r *runner) newNode(role string, index, httpPort int) *node {
 	environment := []string{"GOMAXPROCS=" + strconv.Itoa(computeProcessorCount(r.host, role, runtime.GOMAXPROCS(0)))}
 	if role == history.RoleSwarm { // Each collection scans the stacks of all connections; see journal/light-node-cost.md.
 		environment = append(environment, "GOGC=200")
+		if r.timeline.ReservesSwarmMemory() { // The runtime would return the reserve to the kernel.
+			environment = append(environment, "GODEBUG=madvdontneed=0")
+		}
 	}
 	return &node{
 		NodeEntry: NodeEntry{

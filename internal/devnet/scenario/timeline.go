@@ -262,3 +262,8 @@ func (network Network) CountNodes(role Role) int {
 	}
 	return 0
 }
+
+// ReservesSwarmMemory reports whether swarms keep a heap in reserve and collect between bursts. That would hide a leak from history.CheckFlatResources.
+func (t *Timeline) ReservesSwarmMemory() bool {
+	return !slices.Contains(t.Require, history.CheckFlatResources)
+}

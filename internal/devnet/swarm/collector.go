@@ -7,6 +7,8 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"github.com/baltra/dasnet/internal/base/bufferpool"
+	"github.com/baltra/dasnet/internal/base/parallel"
 	"github.com/baltra/dasnet/internal/base/timing"
 )
 
@@ -16,6 +18,8 @@ const (
 	maxCollectionDelay = 4 * time.Second
 	// minHeapGoal is the runtime's own minimum at GOGC=100.
 	minHeapGoal = 4 << 20
+	// reservedSizePerNode covers a node's heap at GOGC=200, and the garbage of a failover or a catch-up.
+	reservedSizePerNode, reservedChunkSize = 448 << 10, 4 << 20
 )
 
 // heapState is one reading of the runtime's metrics. Sizes are in bytes.
@@ -63,6 +67,14 @@ func collectBetweenBursts(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// reserveHeap makes size bytes of the heap resident and free, so that postponed garbage needs no new pages.
+// On a virtual machine, their first writes have stalled a swarm for seconds.
+func reserveHeap(size int) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	parallel.RunTasks(size/reservedChunkSize, func(int) { bufferpool.AllocateResident(reservedChunkSize) })
+	runtime.GC()
 }
 
 func readHeapState() heapState {

@@ -55,3 +55,12 @@ func TestCollectorFreesGarbageAndRestoresGCPercent(t *testing.T) {
 		t.Errorf("GC percent is %d, expected %d", restored, gcPercent)
 	}
 }
+
+func TestReservedHeapIsFree(t *testing.T) {
+	const size = 16 * reservedChunkSize
+	reserveHeap(size)
+	var statistics runtime.MemStats
+	if runtime.ReadMemStats(&statistics); statistics.HeapIdle < size {
+		t.Errorf("heap has %d idle bytes, expected at least the reserved %d", statistics.HeapIdle, size)
+	}
+}

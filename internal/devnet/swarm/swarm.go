@@ -128,8 +128,11 @@ func (s *swarm) serve(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Run(ctx) })
 	group.Go(func() error { return s.recordRefusals(ctx) })
-	group.Go(func() error { return collectBetweenBursts(ctx) })
 	group.Go(func() error { return s.recordMissingVerdicts(ctx) })
+	if s.Plan.Timeline.ReservesSwarmMemory() {
+		reserveHeap(len(s.members) * reservedSizePerNode)
+		group.Go(func() error { return collectBetweenBursts(ctx) })
+	}
 	group.Go(func() error {
 		s.startMembers(ctx)
 		server.SetReady(true)
