@@ -14,3 +14,18 @@ Commit 22014cf took 1.8 s beside a run of 1.6 s, so it was marginal too. The wak
 | A certificate's check allocated 40 KB for precomputed Miller lines | Heap profile | `PairingCheck` allocates 5 KB. It takes 781 µs instead of 760 at best, and 1,217 instead of 1,198 on average |
 
 The second change is to the simulation, not to the product: wallets in separate processes cannot block each other. Collections still follow `GOGC`, and still count as the swarm's CPU time.
+
+**The first version moved a cost instead.** The postponed garbage grew the heap into new pages, and in a failover on separate machines their first writes stalled one swarm for 8 s.
+A swarm now writes 448 KiB of heap per node at its start, and keeps it with `MADV_FREE`. The wake then causes about 1,000 page faults. That reserve would hide a leak,
+so a scenario that requires `flat-resources` has none, and keeps the runtime's schedule.
+
+## Result
+
+The block's p99 on 8 cores of a shared machine. The relays' CPU time per block shows how fast the machine was: about 1.5 s unless its host withheld time.
+
+| Relays' CPU time per block | Before | With the three changes |
+|---|---|---|
+| 1.4 to 1.9 s | 2.3, 1.6, 1.7, 1.6 s | 0.8 s in one run, beside the last of those |
+| 2.5 to 4.5 s | 4.0 s | 1.8 to 3.9 s in ten runs |
+
+The first change alone took the relays' CPU time in the wake from 10.3 to 9.0 s, and left a tail: p99s of 0.9, 1.2 and 4.2 s. The scenario still fails on a machine that is half as fast.

@@ -91,11 +91,12 @@ type Host struct {
 }
 
 // OpenHost checks the roles of the keys, locks the data directory, loads the chain and binds the HTTP port.
-// It sets the process's garbage collection target and memory limit, unless GOGC and GOMEMLIMIT do. The caller must call Close.
+// It sets the process's timer slack, and its garbage collection target and memory limit unless GOGC and GOMEMLIMIT do. The caller must call Close.
 func OpenHost(config Config, role roster.Role) (*Host, error) {
 	h, err := NewHost(config, role)
 	if err == nil {
 		h.memoryLimiter = startMemoryLimiter(role, &h.budgets)
+		setTimerSlack()
 		h.httpServer.WatchDisk(h.DataDirectory)
 	}
 	return h, err
