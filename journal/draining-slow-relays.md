@@ -18,10 +18,11 @@ A verdict needs all of a light node's 17 relays, so one relay of 192 is on the p
   Reports ride on the middles' replies, so the hints leave with the bundles of the same block.
 - **A weight falls to 0 at once,** and light nodes move from the next height on. No block is requested twice, so a wrong decision costs writes and no latency.
 - **The relay's own word counts too.** If its load is high and the others' is not, one late push suffices.
+- **Circuits move without slack too,** within the share bound, because they repeat no block. Subscribers move only into slack.
 - **Deleted:** the exclusion for trailing, the timers per push, the weight in the heartbeat, and partial dismissals.
 
 An entry learns from a drained circuit that its exit is among the relays without a weight. A hint that relays are down already tells it the same about a larger set, and both cost it the same health, so the guesser has no new signal.
-`linkability` passed with 51.0% on pairs for one relay.
+`linkability` passed with 51.0% on pairs for one relay. No scenario forges the weight 0: the steering attack forges down relays and the weight 1.
 
 ## Choosing the rule
 
@@ -51,6 +52,9 @@ The p99 in seconds, one run each unless there is a range.
 
 The last p99 is the straggler's own subscribers, who are 2% of that model and 0.8% of the large load. In two runs in which they were served until its backlog ended, it was 2.9 and 3.7 s.
 
+`scarce-relays-burst` still misses its 15 s on a host that other work keeps busy: 25.5 and 34.7 s, against 42.0 s for the old rule in a run that partly overlapped the second, and 79 s in an earlier one. The runs of 34.7 and 42.0 s were checked, and missed no block.
+Those runs and the model's precede the rule that subscribers move only into slack.
+
 ## What failed
 
 - **No agreement.** A busy relay reads its links unevenly, so each entry drained other relays: half of all circuits in one burst.
@@ -65,4 +69,5 @@ The last p99 is the straggler's own subscribers, who are 2% of that model and 0.
 - **A relay whose cores are saturated pushes almost on time,** because pushes are the first work of a block. In the model with 32 relays its push lags by 0.2 s and its replies as a middle by 0.9 s.
   Rating those would drain it before a burst. That is the remaining difference to the deleted design.
 - **A fifth of the relays** is all that the share bound lets go. Further slow ones delay each block by up to the deadline of a push.
+- **`relays-slow` sometimes takes 6.5 s for its first slow block,** against a limit of 6: once in five runs with this design, and once in three before it. The cause is not traced.
 - **Probes** are about a quarter of a relay's packets. Most follow the delivery, off the critical path, and agreement needs over a third of the relays to send them, so I left them.

@@ -8,6 +8,7 @@ import (
 	"github.com/baltra/dasnet/internal/node/relay/relaytest"
 	"github.com/baltra/dasnet/internal/protocol/lightproto"
 	"github.com/baltra/dasnet/internal/protocol/relayproto"
+	"github.com/baltra/dasnet/internal/transport/transporttest"
 )
 
 // requireZeroWeights checks the last hints of client.
@@ -67,4 +68,22 @@ func TestRelayThatTrailsLosesItsWeightAndDismissesItsSubscribers(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDistantRelayKeepsItsWeightAndItsSubscribers(t *testing.T) {
+	const distantIndex = 5
+	relaytest.RunTest(t, func(t *testing.T, c *relaytest.Cluster) {
+		c.StopNodes(c.Relays...)
+		c.Hub.SetConditions(transporttest.Conditions{Slow: c.Relays[distantIndex:], SlowDelay: 150 * time.Millisecond})
+		c.StartRelays(c.Relays...)
+		c.WaitUntilReady(c.Relays...)
+		client, subscriber := connectRawClient(t, c, 0), connectRawClient(t, c, distantIndex)
+		time.Sleep(3 * blockInterval)
+		certifyFiveBlocks(c)
+		requireDownRelays(t, client)
+		requireZeroWeights(t, client)
+		if count := len(listReceived[*lightproto.Refusal](subscriber)); count != 0 {
+			t.Errorf("%d refusals, expected none", count)
+		}
+	})
 }

@@ -143,8 +143,8 @@ func TestStragglerWithoutSlackKeepsItsCircuitsAndLosesItsWeight(t *testing.T) {
 				t.Errorf("the weights are %v, expected a lower one only for %v", weights, slow)
 			}
 		}
-		if count := c.SumMetric("dasnet_relay_clients", slow); len(weights) == 0 || count != 0 {
-			t.Errorf("the weights are %v, and %d of %d subscribers remain, expected a lower weight and none", weights, count, subscriberCount)
+		if count := c.SumMetric("dasnet_relay_clients", slow); len(weights) == 0 || count < subscriberCount-1 {
+			t.Errorf("the weights are %v, and %d of %d subscribers remain, expected a lower weight and no dismissal", weights, count, subscriberCount)
 		}
 
 		network.deliverPushes(len(network.blocks), len(network.blocks))

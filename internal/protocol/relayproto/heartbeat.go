@@ -23,7 +23,7 @@ type Rating uint8
 const (
 	// RatingTimely asks for nothing.
 	RatingTimely Rating = iota
-	// RatingTrailing means that the sender gives the receiver no weight, and asks it to dismiss its subscribers between blocks.
+	// RatingTrailing means that the sender gives the receiver no weight, has slack, and asks it to dismiss its subscribers between blocks.
 	RatingTrailing
 	// RatingExcluded means that the sender routes no circuit through the receiver, and asks it to dismiss its subscribers.
 	RatingExcluded

@@ -17,7 +17,7 @@ const (
 	returnDelay = 16 * time.Second
 	// faultDuration is the time within which several symptoms count as one fault.
 	faultDuration = 1550 * time.Millisecond
-	// maxLoadAfterExclusion is the load up to which the other relays take over the subscribers of an excluded one.
+	// maxLoadAfterExclusion is the load up to which the other relays take over the subscribers of a slow one.
 	maxLoadAfterExclusion = 70
 	// cancelledWeight is the highest weight of a peer whose exclusion the limit has cancelled.
 	cancelledWeight = 4
@@ -76,11 +76,12 @@ func (p *peerState) recordFault(now rounds.Time, firstDuration time.Duration) {
 	}
 }
 
-func (p *peerState) getRating() relayproto.Rating {
+// getRating asks for the subscribers of a peer without a weight only while the others have the slack for them.
+func (m *Monitor) getRating(p *peerState) relayproto.Rating {
 	if p.incarnation != 0 && (p.isExcludedAgain() || p.excludedUntil != 0 && p.isReplaceable) {
 		return relayproto.RatingExcluded
 	}
-	if p.incarnation != 0 && p.getWeight() == 0 {
+	if p.incarnation != 0 && p.getWeight() == 0 && m.canReplace(p) {
 		return relayproto.RatingTrailing
 	}
 	return relayproto.RatingTimely

@@ -80,7 +80,7 @@ func TestFirstExclusionMovesSubscribersOnlyIntoSlack(t *testing.T) {
 		m.now = time.Second
 		m.peakLoad.Store(load)
 		m.RecordMiss(slowIndex)
-		if rating := m.relays[slowIndex].getRating(); rating != expected {
+		if rating := m.getRating(&m.relays[slowIndex]); rating != expected {
 			t.Errorf("the rating at load %d is %d, expected %d", load, rating, expected)
 		}
 	}

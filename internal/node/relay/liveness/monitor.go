@@ -1,4 +1,4 @@
-// Package liveness decides which relays carry circuits, and moves load only into measured slack.
+// Package liveness decides which relays carry circuits. Without slack, it moves no subscribers and at most a fifth of the relays' weight.
 //
 // A peer is down while its link is closed, and from an unanswered probe until its next heartbeat. It is excluded
 // for a while if it trails half of the relays by more than a timeout. Those timeouts grow with the other relays' load.
@@ -223,7 +223,7 @@ func (m *Monitor) buildTable() *Table {
 	var down, silent, suspected []int
 	for index := range m.relays {
 		state := &m.relays[index]
-		table.Weights[index], table.ratings[index] = lightproto.FullWeight, state.getRating()
+		table.Weights[index], table.ratings[index] = lightproto.FullWeight, m.getRating(state)
 		if state.isUp() {
 			table.Incarnations[index], table.Weights[index] = state.incarnation, state.getWeight()
 		} else {

@@ -142,3 +142,15 @@ func TestSecondLatePushClearsAWeightWithinTheProbation(t *testing.T) {
 		}
 	}
 }
+
+func TestRelayWithoutAWeightLosesItsSubscribersOnlyToSlack(t *testing.T) {
+	const slowIndex = 59
+	for load, expected := range map[int32]relayproto.Rating{10: relayproto.RatingTrailing, 68: relayproto.RatingTrailing, 70: relayproto.RatingTimely} {
+		m := newTestMonitor(60)
+		m.peakLoad.Store(load)
+		m.rateBlock(50, slowIndex)
+		if table := m.buildTable(); table.Weights[slowIndex] != 0 || table.ratings[slowIndex] != expected {
+			t.Errorf("load %d: the weight is %d and the rating %d, expected 0 and %d", load, table.Weights[slowIndex], table.ratings[slowIndex], expected)
+		}
+	}
+}
