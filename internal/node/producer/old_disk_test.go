@@ -306,6 +306,21 @@ func TestProducerContinuesAboveHeadersThatLightNodesReturn(t *testing.T) {
 	}
 }
 
+// Light nodes return their headers and links in no order, so the first offer need not have the highest height.
+func TestFirstOfferDoesNotEndTheWaitForLightNodes(t *testing.T) {
+	runProducerTest(t, func(t *testing.T, f *fixture) {
+		f.RequireNoError(f.stop())
+		f.eraseServers(f.listServers(0, 6)...)
+		f.WaitUntilReady(f.Storage...)
+		f.OfferCertifiedHeader(f.newBlockInTerm(8, 1))
+		f.RequireNoError(f.startProcess(t.TempDir()))
+		higher := f.newBlockInTerm(12, 1)
+		time.AfterFunc(4*time.Second, func() { f.OfferCertifiedHeader(higher) })
+		time.Sleep(3 * time.Second)
+		f.submitData("new", http.StatusOK, 13)
+	})
+}
+
 // Every disk is lost, which exceeds the faults that a receipt survives. The block of a waiting submission must still be certified.
 func TestBlockMovesToANewHeightIfARecoveredBlockHasItsOwn(t *testing.T) {
 	runCustomTest(t, setup{options: defaultOptions}, func(_ *testing.T, f *fixture) {

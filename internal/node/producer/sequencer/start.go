@@ -35,7 +35,7 @@ const (
 	overdueAge = retryDelayStep - 3*heightPollInterval/2
 )
 
-var errAwaitingOffers = errors.New("no server knows a header; waiting briefly for light nodes to offer lost ones")
+var errAwaitingOffers = errors.New("no server has a certified header; waiting briefly for light nodes to offer lost ones")
 
 // runTerms wins a term and works in it, and starts again whenever another process has superseded it.
 func (s *epochSequencer) runTerms(ctx context.Context) {
@@ -115,8 +115,7 @@ func (s *epochSequencer) waitForTerm(ctx context.Context) *heldTerm {
 			found, err = s.runStandby(ctx, active.Incumbent)
 			offerDeadline = time.Now() // The incumbent has waited.
 		}
-		// A network whose disks were all erased looks like a new one until light nodes have returned.
-		if err == nil && s.runtime.Network.FirstHeight == 0 && s.log.GetLastHeight() == 0 && s.getNetworkHeight(found.latest) == 0 {
+		if err == nil && s.mayHaveLostEveryDisk(found.latest) {
 			if offerDeadline = cmp.Or(offerDeadline, time.Now().Add(offerTimeout+time.Duration(s.runtime.Self.Index)*offerTimeoutStep)); time.Now().Before(offerDeadline) {
 				s.setReadiness(errAwaitingOffers)
 				timing.Sleep(ctx, min(heightPollInterval, time.Until(offerDeadline)))
@@ -141,6 +140,15 @@ func (s *epochSequencer) waitForTerm(ctx context.Context) *heldTerm {
 		logLimit.Do(func() { s.runtime.Logger.Info("waiting for a quorum of storage nodes and relays", "error", err) })
 	}
 	return nil
+}
+
+// mayHaveLostEveryDisk also holds for a new network, which looks the same until light nodes have returned. With an empty
+// disk it still holds after their first offers, because higher headers and the links to later epochs may follow those.
+func (s *epochSequencer) mayHaveLostEveryDisk(latest retrieval.Latest) bool {
+	if s.runtime.Network.FirstHeight > 0 || s.log.GetLastHeight() > 0 || s.getNetworkHead(latest) > 0 {
+		return false
+	}
+	return latest.Signed.Height == 0 || s.candidate.GetState().GetPromisedTerm() == 0
 }
 
 func (s *epochSequencer) findLatest(ctx context.Context) (retrieval.Latest, error) {
