@@ -25,7 +25,7 @@ The block's p99 on 8 cores of a shared machine. The relays' CPU time per block s
 
 | Relays' CPU time per block | Before | With the three changes |
 |---|---|---|
-| 1.4 to 1.9 s | 2.3, 1.6, 1.7, 1.6 s | 0.8 s in one run, beside the last of those |
-| 2.5 to 4.5 s | 4.0 s | 1.8 to 3.9 s in ten runs |
+| 1.4 to 1.9 s | 2.3, 1.6, 1.7, 1.6 s | 0.8 s beside the last of those, and 1.3 s |
+| 2.5 to 4.5 s | 4.0 s | 1.8 to 3.9 s in eleven runs |
 
 The first change alone took the relays' CPU time in the wake from 10.3 to 9.0 s, and left a tail: p99s of 0.9, 1.2 and 4.2 s. The scenario still fails on a machine that is half as fast.

@@ -62,3 +62,8 @@ Heap growth was a wrong guess: page faults were 2% of a relay's time in the firs
 | A standby omits the announcement of a head that it has not delivered yet | 12 to 21% of the announcements of 1.4 KB | That announcement is the evidence against a silent entry |
 | Sending the certificate before the samples | The wallet's signature checks leave the critical path | One more packet and radio wake-up per block, for 1 ms on a real wallet. Only a swarm would gain |
 | A key schedule of our own | About 5 of a layer's 60 µs, and 9 of its 17 KB of garbage | It would not be HPKE |
+
+## CPU time on one machine
+
+The [reduced run](cost-of-a-verdict.md) of `crashes` took 10.7 core-seconds per block, beside 10.3 for commit 22014cf, in one run on a shared machine. That is 1.04 times, against a target of 0.6.
+Its worst block's p99 was 1.3 s against 3.0. The profiles are still flat. A wallet's time is still mostly the library's pairing, so its target of 1.5 ms remains missed.
