@@ -54,6 +54,8 @@ The journal records how dasnet came to be as it is. Each entry describes the cod
 - [Lateness must create no work in a relay](slack.md)
 - [Slow relays shed circuits between blocks, and silence needs no certificate](slow-and-silent-relays.md)
 - [Why `light-mass-arrival` failed on 8 cores](mass-arrival.md)
+- [A failover goes before newer blocks](failover-first.md)
+- [Draining the few slow relays](draining-slow-relays.md)
 
 ### Rejection
 
@@ -161,6 +163,7 @@ The journal records how dasnet came to be as it is. Each entry describes the cod
 - [Server CPU time without AVX-512](server-cpu.md)
 - [Server memory](server-memory.md)
 - [Sizing](sizing.md)
+- [Wake-ups and acknowledgements on one-core machines](wake-ups-and-acknowledgements.md)
 
 ### Figures of earlier commits
 
