@@ -42,7 +42,10 @@ it("the example wallet finds its transaction in an available batch", { timeout: 
   assert.match(await checkBatch(range, "withdraw 8"), /^Not included: block 1 is available/);
   assert.match(await checkBatch(`0x${commitment.toString("hex")}`, "withdraw 7"), /^Included: block 2 is available/);
   assert.match(await checkBatch(commitment.subarray(0, -1).toString("hex"), "x"), /^Not checked: invalid commitment/);
-  assert.match(await checkBatch("1:0:300000", "x"), /^Not checked: range with offset 0 and length 300000 is outside the block/);
+  assert.match(
+    await checkBatch("1:0:300000", "x"),
+    /^Not checked: range with offset 0 and length 300000 is outside the block/,
+  );
 
   const forger = createServer(async (_, response) => {
     const proof = await fetch(`${gateway}/v1/blocks/2/range?offset=${receipt.offset}&length=${receipt.length}`);
