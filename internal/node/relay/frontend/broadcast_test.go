@@ -17,12 +17,12 @@ import (
 // noticeConn records when each fraud notice was written.
 type noticeConn struct {
 	lightlink.Conn
-	writeCount  int
+	writeCount  atomic.Int64
 	noticeTimes []time.Time
 }
 
 func (c *noticeConn) Write(data []byte) error {
-	c.writeCount++
+	c.writeCount.Add(1)
 	return lightproto.Decode(data, func(lightproto.Message) error {
 		c.noticeTimes = append(c.noticeTimes, time.Now())
 		return nil
@@ -58,16 +58,15 @@ func TestSeriesOfFraudsSharesTheWritesToManyStandbys(t *testing.T) {
 			}
 			time.Sleep(time.Minute)
 			synctest.Wait()
-			writeCount := 0
-			for _, conn := range conns {
-				writeCount += conn.writeCount
+			for connIndex := range conns {
+				conn := &conns[connIndex]
 				for index, broadcastTime := range broadcastTimes {
 					if index >= len(conn.noticeTimes) || conn.noticeTimes[index].Sub(broadcastTime) > test.maxDelay {
 						t.Fatalf("%d standbys: notice %d was not written within %v", test.standbyCount, index, test.maxDelay)
 					}
 				}
 			}
-			if writeCount > test.maxMeanWriteCount*test.standbyCount {
+			if writeCount := countWrites(conns); writeCount > test.maxMeanWriteCount*test.standbyCount {
 				t.Errorf("%d writes to %d standbys, expected at most %d each", writeCount, test.standbyCount, test.maxMeanWriteCount)
 			}
 		})
@@ -114,7 +113,8 @@ func TestRelayWithFourCoresNotifiesSubscribersAtOnceAndStandbysAfterTheirLead(t 
 		synctest.Wait()
 		requireNotices := func(conns []noticeConn, minDelay, maxDelay time.Duration) {
 			t.Helper()
-			for _, conn := range conns {
+			for index := range conns {
+				conn := &conns[index]
 				if len(conn.noticeTimes) != 1 {
 					t.Fatalf("%d notices on one connection, expected 1", len(conn.noticeTimes))
 				}
@@ -155,7 +155,7 @@ func TestRelayWithABacklogNotifiesStandbysOnlyAtTheEvenRate(t *testing.T) {
 
 func countWrites(conns []noticeConn) (writeCount int) {
 	for index := range conns {
-		writeCount += conns[index].writeCount
+		writeCount += int(conns[index].writeCount.Load())
 	}
 	return writeCount
 }
