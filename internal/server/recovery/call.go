@@ -39,9 +39,9 @@ const (
 	falseCallPenalty = 16
 )
 
-// maxCallCounts is the number of calls that a relay holds, by header class. It exceeds the slots of a storage
-// node, because nodes that learn headers in different orders select different ones.
-var maxCallCounts = [recoveredClassCount]int{classCertified: maxSlotCount * 5 / 4, classOffered: maxSlotCount * 5 / 4}
+// maxCallCounts is the number of calls that a relay holds, by header class. It exceeds maxSlotCount, because
+// nodes that leave jobs waiting, and learn headers in different orders, select different ones.
+var maxCallCounts = [recoveredClassCount]int{classCertified: maxFinalSlotCount, classOffered: maxFinalSlotCount}
 
 // call is a relay's state for one header. Pool.lock guards the fields from status on.
 type call struct {

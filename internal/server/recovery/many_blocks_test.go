@@ -45,14 +45,26 @@ func checkManyLostBlocks(t *testing.T, offerBlocks func(cluster *storagetest.Clu
 	})
 }
 
+func TestFinalWaveIsRecoveredWithinThirtySecondsByBusyRelays(t *testing.T) {
+	if err := checkOldestBlockWithBusyRelays(t, 80); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestBlockBeyondTheSlotsIsRecoveredWithinThirtySecondsByBusyRelays(t *testing.T) {
-	storagetest.RunTest(t, func(t *testing.T, cluster *storagetest.Cluster) {
+	knownissuetest.ExpectFailure(t, checkOldestBlockWithBusyRelays(t, 81))
+}
+
+// checkOldestBlockWithBusyRelays returns an error if the oldest of blockCount lost blocks misses P1's deadline.
+func checkOldestBlockWithBusyRelays(t *testing.T, blockCount uint64) (err error) {
+	storagetest.RunTest(t, func(_ *testing.T, cluster *storagetest.Cluster) {
 		for relayIndex := range cluster.Relays {
 			cluster.GetPool(relayIndex).SetBacklog(1000)
 		}
-		blocks := offerLostBlocks(cluster, 1, 65)
+		blocks := offerLostBlocks(cluster, 1, blockCount)
 		oldest := blocks[len(blocks)-1]
-		knownissuetest.ExpectFailure(t, checkRecoveryDeadline(cluster, oldest))
+		err = checkRecoveryDeadline(cluster, oldest)
 		cluster.WaitForCustody(oldest, cluster.Storage...)
 	})
+	return err
 }

@@ -26,10 +26,6 @@ const (
 	maxLinkDelay = 2 * time.Second
 )
 
-// slotCounts bounds, by header class, the blocks in recovery at once. Nodes with
-// the same jobs select the same ones, so the bound holds for the whole network.
-var slotCounts = [recoveredClassCount]int{classCertified: maxSlotCount, classOffered: maxSlotCount}
-
 // Run schedules recoveries until ctx is cancelled, and then returns nil.
 func (r *Recoverer) Run(ctx context.Context) error {
 	var attempts sync.WaitGroup
@@ -98,7 +94,7 @@ func selectJobs(jobs map[header.Hash]*job, now time.Time) (selected, waiting []*
 	}
 	slices.SortStableFunc(due, func(left, right *job) int { return cmp.Compare(penalties[left], penalties[right]) })
 
-	freeSlots, isWaveRunning := slotCounts, findRunningWaves(due, now)
+	freeSlots, isWaveRunning := getSlotLimits(due), findRunningWaves(due, now)
 	for _, entry := range due {
 		if !entry.isInRound() && isWaveRunning[entry.class] {
 			waiting = append(waiting, entry)
@@ -111,6 +107,22 @@ func selectJobs(jobs map[header.Hash]*job, now time.Time) (selected, waiting []*
 	return selected, waiting
 }
 
+// getSlotLimits bounds, by header class, the blocks in recovery at once. Nodes with
+// the same jobs select the same ones, so the bound holds for the whole network.
+func getSlotLimits(due []*job) (limits [recoveredClassCount]int) {
+	var totalLengths [recoveredClassCount]int
+	for _, entry := range due {
+		limits[entry.class] += entry.slotCount
+		totalLengths[entry.class] += entry.header.Commitment.BlockLength
+	}
+	for class, slotCount := range limits {
+		if slotCount > maxFinalSlotCount || totalLengths[class] > maxFinalLength {
+			limits[class] = maxSlotCount
+		}
+	}
+	return limits
+}
+
 // findRunningWaves reports, by class, whether rounds that are older than waveJoinDuration occupy over half of the slots.
 // Further jobs then wait, so that they start together and share their uploads, and not one for each slot that is freed.
 func findRunningWaves(due []*job, now time.Time) (isRunning [recoveredClassCount]bool) {
@@ -118,7 +130,7 @@ func findRunningWaves(due []*job, now time.Time) (isRunning [recoveredClassCount
 	for _, entry := range due {
 		if entry.isInRound() && now.Sub(entry.roundStartTime) > waveJoinDuration {
 			usedCounts[entry.class] += entry.slotCount
-			isRunning[entry.class] = 2*usedCounts[entry.class] > slotCounts[entry.class]
+			isRunning[entry.class] = 2*usedCounts[entry.class] > maxSlotCount
 		}
 	}
 	return isRunning

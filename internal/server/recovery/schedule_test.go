@@ -31,6 +31,24 @@ func TestHeaderFloodDoesNotStarveCertifiedBlocks(t *testing.T) {
 	}
 }
 
+func TestWaveExceedsItsSlotsOnlyForAllJobsOfSmallBlocks(t *testing.T) {
+	for _, test := range []struct{ jobCount, blockLength, slotCount, expectedCount int }{
+		{80, 256 << 10, 1, 80},
+		{81, 256 << 10, 1, 64},
+		{65, 1 << 20, 1, 64},
+		{17, 32 << 20, 4, 16},
+	} {
+		jobs := make(map[header.Hash]*job)
+		for index := range test.jobCount {
+			entry := &job{header: header.Header{Height: uint64(1 + index), Commitment: square.Commitment{BlockLength: test.blockLength}}, slotCount: test.slotCount}
+			jobs[entry.header.Hash()] = entry
+		}
+		if selected, _ := selectJobs(jobs, time.Now()); len(selected) != test.expectedCount {
+			t.Errorf("%+v: %d jobs selected", test, len(selected))
+		}
+	}
+}
+
 func TestOnlyDistinctCollectorsOfTheRoundCanEndIt(t *testing.T) {
 	now, nodes := time.Now(), ranking.RankStorageNodes(12, header.Hash{}, 0)
 	entry := &job{state: StateStandby, roundStartTime: now, rankedNodes: nodes}

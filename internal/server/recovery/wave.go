@@ -13,6 +13,9 @@ import (
 const (
 	// maxSlotCount is the size of a wave.
 	maxSlotCount = 64
+	// A wave that leaves no job waiting may have maxFinalSlotCount slots, because a remainder would repeat the calls and the
+	// exits' hold. Its blocks may total maxFinalLength bytes, so that it needs about the memory of a full wave at most.
+	maxFinalSlotCount, maxFinalLength = maxSlotCount * 5 / 4, maxSlotCount * slotBlockLength / 2
 	// A block takes at most one slot for each slotBlockLength bytes.
 	slotBlockLength = 1 << 20
 	// largeBlockSlotCount is the least for a longer block. Light nodes upload 7 cells of any block, so its length adds little to their traffic.
