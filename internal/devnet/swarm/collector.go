@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"time"
 
 	"github.com/baltra/dasnet/internal/base/bufferpool"
@@ -54,12 +55,15 @@ func (s *collectionSchedule) shouldCollect(now time.Time, heap heapState) bool {
 
 // collectBetweenBursts starts the process's garbage collections until ctx ends. If one ends while hundreds of nodes are runnable,
 // the runtime blocks them and resumes them in series, which separate wallets never do. See journal/mass-arrival.md.
-func collectBetweenBursts(ctx context.Context) error {
+func collectBetweenBursts(ctx context.Context, reservedSize int) error {
 	gcPercent := debug.SetGCPercent(-1)
 	defer debug.SetGCPercent(gcPercent)
 	if gcPercent < 0 {
 		return nil
 	}
+	var limiter sync.WaitGroup
+	defer limiter.Wait()
+	limiter.Go(func() { limitPostponedGarbage(ctx, gcPercent, reservedSize) })
 	schedule := collectionSchedule{gcPercent: uint64(gcPercent)}
 	for timing.Sleep(ctx, heapCheckInterval) {
 		if schedule.shouldCollect(time.Now(), readHeapState()) {
@@ -67,6 +71,22 @@ func collectBetweenBursts(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// limitPostponedGarbage restores the runtime's own schedule while the heap exceeds reservedSize, as in a recovery of many blocks.
+// Only that schedule makes allocating nodes assist, so runtime.GC may not return before the burst ends.
+func limitPostponedGarbage(ctx context.Context, gcPercent, reservedSize int) {
+	currentPercent := -1
+	for timing.Sleep(ctx, heapCheckInterval) {
+		percent := -1
+		if readHeapState().objectSize > uint64(reservedSize) {
+			percent = gcPercent
+		}
+		if percent != currentPercent {
+			debug.SetGCPercent(percent)
+			currentPercent = percent
+		}
+	}
 }
 
 // reserveHeap makes size bytes of the heap resident and free, so that postponed garbage needs no new pages.

@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"context"
+	"math"
 	"runtime"
 	"runtime/debug"
 	"testing"
@@ -37,7 +38,7 @@ func TestCollectorFreesGarbageAndRestoresGCPercent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		go func() { _ = collectBetweenBursts(ctx) }()
+		go func() { _ = collectBetweenBursts(ctx, math.MaxInt32) }()
 		synctest.Wait()
 		runtime.GC()
 		initial := readHeapState()
@@ -54,6 +55,26 @@ func TestCollectorFreesGarbageAndRestoresGCPercent(t *testing.T) {
 	if restored := debug.SetGCPercent(gcPercent); restored != gcPercent {
 		t.Errorf("GC percent is %d, expected %d", restored, gcPercent)
 	}
+}
+
+func TestRuntimeCollectsOnlyWhileHeapExceedsReserve(t *testing.T) {
+	const gcPercent, freeSize = 50, 64 << 20
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	synctest.Test(t, func(t *testing.T) {
+		runtime.GC()
+		go limitPostponedGarbage(t.Context(), gcPercent, int(readHeapState().objectSize)+freeSize)
+		time.Sleep(heapCheckInterval / 2)
+		for _, step := range []struct{ objectSize, expectedPercent int }{{freeSize / 2, -1}, {2 * freeSize, gcPercent}, {0, -1}} {
+			runtime.GC()
+			object := make([]byte, step.objectSize)
+			time.Sleep(heapCheckInterval)
+			runtime.KeepAlive(object)
+			percent := debug.SetGCPercent(-1)
+			if debug.SetGCPercent(percent); percent != step.expectedPercent {
+				t.Errorf("GC percent is %d with an object of %d bytes, expected %d", percent, step.objectSize, step.expectedPercent)
+			}
+		}
+	})
 }
 
 func TestReservedHeapIsFree(t *testing.T) {

@@ -130,8 +130,9 @@ func (s *swarm) serve(ctx context.Context) error {
 	group.Go(func() error { return s.recordRefusals(ctx) })
 	group.Go(func() error { return s.recordMissingVerdicts(ctx) })
 	if s.Plan.Timeline.ReservesSwarmMemory() {
-		reserveHeap(len(s.members) * reservedSizePerNode)
-		group.Go(func() error { return collectBetweenBursts(ctx) })
+		reservedSize := len(s.members) * reservedSizePerNode
+		reserveHeap(reservedSize)
+		group.Go(func() error { return collectBetweenBursts(ctx, reservedSize) })
 	}
 	group.Go(func() error {
 		s.startMembers(ctx)
