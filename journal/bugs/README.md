@@ -207,6 +207,7 @@ Each entry describes one bug in the code of its time. The open ones are in the [
 - [A TOML key in another case replaced a value or removed a member](toml-key-case.md)
 - [A torn copy of ledger.db crashed every start](torn-ledger-copy.md)
 - [A slow relay keeps its subscribers](trailing-relay.md)
+- [A node stopped sampling when Chromium cleared the database during a write](transaction-without-final-event.md)
 - [A sweep took a truncated object for an archived block](truncated-archive-object-is-kept.md)
 - [Two blocks at one height (partly fixed)](two-blocks-at-one-height.md)
 - [Two certified headers of a height shared one expected reply](two-headers-share-a-reply.md)

@@ -101,12 +101,16 @@ function runTransaction<Result>(
   mode: IDBTransactionMode,
   createRequest: RequestFactory<Result>,
 ): Promise<Result> {
-  return new Promise((resolve, reject) => {
+  const listeners = new AbortController();
+  return new Promise<Result>((resolve, reject) => {
     const transaction = database.transaction(OBJECT_STORE, mode, { durability: "strict" });
     const request = createRequest(transaction.objectStore(OBJECT_STORE));
     transaction.oncomplete = () => resolve(request.result);
     transaction.onabort = () => reject(transaction.error);
-  });
+    // Chromium fires neither event at a transaction that starts while it clears the site's data.
+    const handleClose = () => reject(new Error(`the browser closed database "${database.name}" during a transaction`));
+    database.addEventListener("close", handleClose, { signal: listeners.signal });
+  }).finally(() => listeners.abort());
 }
 
 async function lockDatabase(databaseName: string): Promise<void> {

@@ -43,10 +43,14 @@ async function waitForCycle(node, firstHeight) {
   for (let height = firstHeight; height < firstHeight + BEHAVIORS.length; height++) {
     const getVerdict = () => node.evaluate((node, height) => node.getVerdict(height), height);
     const expected = EXPECTED_VERDICTS[getBehavior(height)];
-    await waitUntil(`the verdict at height ${height} matches ${expected}`, async () => {
-      const { status, reason } = await getVerdict();
-      return expected?.test(`${status}: ${reason}`);
-    });
+    await waitUntil(
+      `the verdict at height ${height} matches ${expected}`,
+      async () => {
+        const { status, reason } = await getVerdict();
+        return expected?.test(`${status}: ${reason}`);
+      },
+      () => site.describeNode(node, height),
+    );
     verdicts.push(await getVerdict());
   }
   return verdicts;
@@ -396,6 +400,39 @@ describe("the light node on an HTTPS page", { concurrency: 2, timeout: 10 * TIME
     assert.ok((await published.jsonValue()).every(({ status }) => status === "unknown"));
     await blocker.evaluate((state) => (state.isActive = false));
     assert.equal((await wait.evaluate(([verdict]) => verdict))?.status, "available");
+  });
+
+  it("repeats a write whose transaction gets no final event when the browser closes the database", async (test) => {
+    const page = await site.openPage(test);
+    const node = await site.startNode(page, { onDemand: true });
+    const [worker] = page.workers();
+    assert.ok(worker);
+    // These are the events of a transaction that Chromium starts just before it clears the site's data.
+    const fault = await worker.evaluateHandle(() => {
+      const state = { isInjected: false };
+      const { put } = IDBObjectStore.prototype;
+      IDBObjectStore.prototype.put = function (value, key) {
+        const request = put.call(this, value, key);
+        if (state.isInjected || !String(key).startsWith("block-")) return request;
+        state.isInjected = true;
+        const { transaction } = this;
+        transaction.addEventListener("abort", (event) => event.stopImmediatePropagation(), { capture: true });
+        transaction.abort();
+        transaction.db.close();
+        setTimeout(() => transaction.db.dispatchEvent(new Event("close")));
+        return request;
+      };
+      return state;
+    });
+    const verdict = await node.evaluate(
+      (node, timeoutMs) => node.waitForHeight(1, { signal: AbortSignal.timeout(timeoutMs) }),
+      TIMEOUT_MS,
+    );
+    assert.equal(verdict.status, "available");
+    assert.deepEqual(await fault.jsonValue(), { isInjected: true });
+
+    const offlineNode = await site.startNode(page, { network: site.network.replaceAll("wss://", "ws://") });
+    assert.deepEqual(await offlineNode.evaluate((node) => node.getVerdict(1)), verdict);
   });
 
   it("keeps the first height when the browser clears the database after a reload", async (test) => {

@@ -14,6 +14,8 @@ export class WalletSite {
   url = "";
   /** Makes Chromium accept this site's certificate. */
   #browserFlag = "";
+  /** @type {WeakMap<object, string[]>} The console output of each browser context, also by the handles of its nodes. */
+  #logs = new WeakMap();
 
   /** @param {Parameters<Devnet["start"]>[0]} options */
   async start(options) {
@@ -36,6 +38,10 @@ export class WalletSite {
     const context = await (browserName === "Firefox" ? launchFirefox() : launchChromium([this.#browserFlag]));
     test.after(() => context.close());
     context.setDefaultTimeout(TIMEOUT_MS);
+    /** @type {string[]} */
+    const log = [];
+    context.on("console", (message) => log.push(message.text()));
+    this.#logs.set(context, log);
     return context.newPage();
   }
 
@@ -46,10 +52,25 @@ export class WalletSite {
    */
   async startNode(page, options) {
     const nodeClass = await importLightNode(page, this.url);
-    return nodeClass.evaluateHandle((LightNode, options) => LightNode.start(options), {
+    const node = await nodeClass.evaluateHandle((LightNode, options) => LightNode.start(options), {
       network: this.network,
       ...options,
     });
+    this.#logs.set(node, this.#logs.get(page.context()) ?? []);
+    return node;
+  }
+
+  /**
+   * Returns the status of a node from `startNode`, its verdict at `height` and its browser's console output.
+   * @param {import("playwright-core").JSHandle<import("@dasnet/light").LightNode>} node
+   * @param {number} height
+   */
+  async describeNode(node, height) {
+    const state = await node.evaluate(
+      async (node, height) => ({ verdict: await node.getVerdict(height), status: await node.getStatus() }),
+      height,
+    );
+    return JSON.stringify({ ...state, log: this.#logs.get(node) }, null, 2);
   }
 
   #createCertificate() {
