@@ -114,3 +114,79 @@ No finding gives a wrong verdict. The times are from simulations of 1f1275d, wit
 On 7199f79, with the remedies for A to G, all 121 checks of the unchanged script passed. The later changes to the congested state, the
 multiproof and the batch verification of beacons were not part of the independent review. `TestPastOverloadDoesNotDelayARejection` was
 adapted to the new detection of overload, which needs unanswered dials.
+
+## Third review: 4dfd9f83 to 353f999f
+
+### Recorded runs
+
+A new script outside the repository ran two producers, two gateways and five `dasnet light` processes, with 6 storage nodes and 6 relays or with 9 and 12.
+It used only the command line and HTTP. Six clients submitted raw blocks, blobs and Alt-DA frames, and retried with their keys. Others read by height, by namespace
+and by commitment, also with one bit flipped. Servers, gateways and wallets kept the first network file.
+
+Each run had these faults in a random order:
+
+- A third of each role paused, or killed and restarted with old or empty disks. Two thirds of the storage nodes killed, and two thirds of the relays paused.
+- Every server killed twice, after which both producers and a third of each role had old or empty disks.
+- Three failovers, and three transitions: beside a failover, beside the loss of a third, and on an idle network. Two changed the administrators.
+- Wallets and gateways killed and paused. From the third run on, relays that stalled until they lost their weight.
+
+At the end it repeated every key, and read every height and commitment from two thirds of the storage nodes alone. It required:
+
+- One receipt per height and per key, and each key's bytes once in the whole chain.
+- Exact bytes and blob lists. No "not found", "pruned" or "unused" after a receipt, and no discarded valid commitment or served forgery.
+- No rejection, no "available" without a readable block or that is withdrawn, and no block missed by a following wallet.
+- A passing audit and archive, and a failover within 10 s.
+
+| Commit | Storage nodes, relays | Blocks | Receipts, with repeats | Verdicts | Result |
+|---|---|---|---|---|---|
+| b527bb82 | 6, 6 | 453 | 1,348 | 4,763 | Passed |
+| b527bb82 | 9, 12 | 490 | 1,436 | 5,674 | Passed |
+| a28606e7 | 6, 6 | 737 | 1,588 | 9,085 | Passed, on 4 cores beside a CI run |
+| 06ce7705 | 6, 6 | 506 | 1,466 | 6,357 | Passed |
+| 06ce7705 | 9, 12 | 1,283 | 2,771 | 16,705 | **Two of the script's timeouts**, and no wrong answer |
+| d1b69dbf | 9, 12 | 552 | 1,624 | 6,975 | Passed |
+| d1b69dbf | 6, 6 | 513 | 1,532 | 6,269 | Passed |
+
+The fifth run shared 4 cores with other work, and its reads were 10 to 80 times as slow as at its start. Two nodes had a repair backlog after 60 s.
+One repeated key timed out three times at 3 s, while the script exceeded the rate limit of late receipts.
+The first four runs did not time a takeover by producer 0, because of a fault in the script. The nine failovers of the others took 1.2 to 3.7 s.
+353f999f changes only the browser's store, which was read but not run.
+
+| Further check, on d1b69dbf | Result |
+|---|---|
+| Data of 680bb75, af5d448, ae93e62 and 22014cf, before and after a transition | Blocks, commitments, light stores, and the archives and keys of the releases that have them, all opened |
+| 24 s of retention, with empty and old disks, pauses and corrupt head logs | 18 audits passed, 370 reads of young blocks got no denial, and the archive had all 299 blocks |
+| Every disk lost after two transitions, with 90 wallets | The links and all 22 blocks returned within 10 s, and no commitment was discarded |
+| 21 scripts that reproduce earlier bugs | All passed, one after its change from `/put` to `/v1/blocks` |
+
+One more script expects two keys to share a block, which terms have ended. An older recorder of histories misreads commitments of version 3, and gave no result.
+The scripts for the contract and for browsers were not run. P3 rests on three of the reproductions, and P2 and P5 were not recorded here.
+
+### Findings
+
+| | Finding | Outcome |
+|---|---|---|
+| 1 | After the loss of every disk, the first offered header ended the producer's wait for light nodes. Their links arrived 0.1 s later, so the ended epoch gave a second receipt for height 9, and `dasnet get` returned that block | Fixed: `TestFirstOfferDoesNotEndTheWaitForLightNodes`. Later offers than the 6 s still come too late |
+| 2 | After that loss, 1 to 7 of 20 repeated keys got a second block | A known issue, beyond the fault model |
+| 3 | A drained relay dismissed its subscribers without slack, and the test against that had been inverted | Fixed, and the test is strict again. Circuits still drain without slack |
+| 4 | No test had a distant relay any more | `TestDistantRelayKeepsItsWeightAndItsSubscribers` |
+| 5 | The adversary forges the weight 1, so no scenario forges a drain | Open; simulated below |
+| 6 | A storage node that is paused or partitioned logs a stale head, so it can call an expired block young (from reading) | Open. It fails an honest node's audit only if most others cannot date the block |
+
+Reading found no wrong answer in the approvals, the unused heights, the recovery of offered blocks or the sequencer's witnesses.
+
+**Draining gives an entry no new power.** In a simulation with 7 of 20 relays colluding, the entry named four other honest relays in each of four blocks.
+Colluders then were the exits of 37 of 96 circuits with false weights, 42 with false reports of down relays, and 30 without either.
+With eight blocks the node left that entry in every trial. So the share of 1.25 bounds one draw, and the entry's health bounds the redraws.
+Colluding relays cannot clear a weight at an honest entry that has seen no late push itself. A producer that delays relays can clear a fifth.
+
+### Changed tests and scenarios
+
+| Change | As strict? |
+|---|---|
+| Exact timers of proofs and recovery calls, error texts, approvals in fixtures, audits, the pruned request | Yes. They follow the changed rules, and several are stricter |
+| The tests of the exclusion for trailing | Replaced with the design, and as strict after findings 3 and 4 |
+| The expected failure beyond a wave has 81 blocks instead of 65 | Yes, and 80 must pass. But `light-recovery-many`, with 70, now needs one wave, so only simulated tests cover a second. The gain is limited to 65 to 80 blocks that total 32 MiB |
+| Rate limits of `large-steady` and `large-load` | Yes. They are the preset `large`, the offered load is unchanged, and the full run sealed all 16 blocks of its peak |
+| The timeline of `large-changes` | **No.** It moved after two missed runs, and the test was not wrong. It still covers the target, which names no cold start. Its last 12 blocks are restored, and the first timeline is `large-changes-at-start`, which has not been run since |
+| A swarm postpones its garbage collections | No limit or timestamp changed, and separate wallets share no collector. Its gain was not measured alone, so comparisons with earlier commits credit it to the product |
