@@ -73,14 +73,16 @@ func collectBetweenBursts(ctx context.Context, reservedSize int) error {
 	return nil
 }
 
-// limitPostponedGarbage restores the runtime's own schedule while the heap exceeds reservedSize, as in a recovery of many blocks.
+// limitPostponedGarbage restores the runtime's own schedule for the rest of a burst in which the heap exceeds reservedSize, such as a recovery.
 // Only that schedule makes allocating nodes assist, so runtime.GC may not return before the burst ends.
 func limitPostponedGarbage(ctx context.Context, gcPercent, reservedSize int) {
 	currentPercent := -1
 	for timing.Sleep(ctx, heapCheckInterval) {
-		percent := -1
-		if readHeapState().objectSize > uint64(reservedSize) {
+		percent := currentPercent
+		if heap := readHeapState(); heap.objectSize > uint64(reservedSize) {
 			percent = gcPercent
+		} else if heap.isIdle {
+			percent = -1
 		}
 		if percent != currentPercent {
 			debug.SetGCPercent(percent)
