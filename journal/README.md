@@ -75,6 +75,7 @@ The journal records how dasnet came to be as it is. Each entry describes the cod
 - [Limits of recovery that stay open](recovery-open-limits.md)
 - [Recovery uploads without circuits](uploads.md)
 - [A recovery beside new blocks](recovery-beside-new-blocks.md)
+- [Why `light-recovery-many` missed P1 on 8 cores](many-small-blocks.md)
 
 ### Dispersal and transport
 

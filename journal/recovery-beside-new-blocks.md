@@ -66,7 +66,7 @@ uploaders at 1.20 times chance, too close to exclude 1.25. The limit is now 18 s
 **A long hold multiplied the collectors.** They double every 7 s, so in a slow run of `light-recovery-many` storage nodes collected 447 times for 70 blocks. The first wave took from 16 to 26 s, and the second was lost.
 A collector that joins during the hold now gives the earlier ones 3 s. The next run, on a less busy machine, collected 137 times, where the takeover would have made it 280, and took 20.4 s.
 A block that needs 3 s or more for its collection and its turn has no such wait, because two silent collectors would then cost it P1.
-The scenario still needs two waves in series, and misses P1 if its wallets get too few cores.
+The scenario still needed [two waves in series](many-small-blocks.md), and misses P1 if its wallets get too few cores.
 
 ## On separate machines
 
