@@ -219,4 +219,17 @@ Without a fault the typical verdict is at the limit, and the median block's p99 
 - **P1 after a total loss.** The first of 15 blocks was rebuilt after 18 s and the last after 31.9 s, through 1.6 million dials. About 15 s pass whatever the number of blocks, and [the recovery's entry](recovery-at-the-large-load.md) divides them.
   The fourth new block, whose rows left while the rebuilt ones were dispersed, reached only 86 storage nodes before the run ended 12 s later. Buffering rows had cured that in simulation, so there is a second cause, perhaps the forwarders' order by height.
 
-`large-promises-honest-storage` has not run on separate machines. Nor has the reference load since these changes, so deleting the draining of circuits is unmeasured there.
+`large-promises-honest-storage` has not run on separate machines.
+
+## Three eighths of the size
+
+75 storage nodes, 48 relays and 38,000 wallets ran 0632512b on 149 machines, some without AVX-512. It has the changes for [rejections](rejections-at-the-large-load.md) and [recovery](recovery-beside-new-blocks.md), except the last two of each,
+and the first rule for [draining](draining-slow-relays.md). It lacks [the hold for a failover](failover-first.md). The producer's link was unlimited.
+
+- **P3 held,** with 7.9, 9.1 and 9.5 s. Up to 3.7 s of that passed before the attacker sent the header, which takes longer with more colluders, so the full size may still miss.
+- **P1 did not:** 13 of 15 blocks were read within 30 s, and the last after 31.2 s. Dispersal takes 0.85 s per block. All four new blocks were certified, but took up to 11.7 s.
+- **`large-load` says little about relays.** From the peak on, two of the 24 wallet hosts had nearly all of the slowest 2% of the verdicts, and the p99 reached 23.8 s. One was 1% idle and lost 55% of its time to the hypervisor.
+  Without those two, the seven blocks of the first peak that I examined took 2.5 to 3.9 s, and the outage 11.0 s.
+- **The first large blocks** took 4.5 to 5.3 s on all hosts, and up to 7.5 s at 1 block per second, with exclusions for overdue replies. That is now the worst block without a fault, and is not traced.
+
+The full size has not run with these changes.
